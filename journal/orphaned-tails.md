@@ -10,18 +10,21 @@ No rival was built. These were reasoned through:
 - **Report every tail.** Every failover under load would raise the alarm.
 - **Have the quarantined broker tell the vnodes.** It is quarantined only after the holder has returned, and by then the holder may have deleted the
   tail. It may also never run again.
-- **Keep every tail until it is shown to be harmless.** This was built. A replica's answer to `CompleteCopy` says where its copy ends, and the vnode records
-  any excess. `OrphanAudit` then holds each of the segment's other replicas against the holder's [marks](rollback-detection.md) of it. If all match, the
-  tail is dropped, within about a second. If one is a lost disk, as a quarantined one is, the tail is reported. The cost is two Raft entries at most for
-  each tail, and four calls for each set of replicas, and nothing while there is no tail.
+- **Find tails when a copy is completed, and ask the other replicas about them.** This was built first. Whatever deleted a copy without completing it lost the tail, a verdict was
+  forgotten when the copy was completed again, and a lost replica could vouch for nothing (bugs 11 to 13, 20 and 21).
+- **Compare the tail with the producers' table.** That is no proof: after a rollback, the producer's later records raise its number past the lost ones.
+- **Record the doubt at the seal.** This was built. A seal by fencing records each replica that it did not hear from, and the last boots of the majority that it did hear, its witnesses.
+  Such a copy is kept until its entry is removed, and no other copy has a tail of any value. `OrphanAudit` asks the holder where its copy ends, and holds the witnesses' boots against the holder's
+  [marks](rollback-detection.md). If a witness is lost, it asks every broker for its marks too. The cost is about 200 bytes for each segment of a failover, and one Raft entry for each 500 of them.
 
 ## What it gets wrong
 
-- **A false alarm** comes if another replica is lost before the failed writer returns. It ends by itself if that disk comes back, and otherwise the operator discards it.
-- **A tail is dropped** if the holder has no mark that shows the rollback and no other broker has exposed it yet. The holder may have crashed within a second of
-  hearing the mark, or the rollback may be of a writer's last flush alone.
-- **A tail is deleted unseen** if its topic's retention passes it while the holder is still away.
-- **After `keel topic revive`** no audit is made, since its seal heard from no majority. So every tail is reported, even one that nobody acknowledged, and once for each holder.
+- **A tail is dropped** if no broker has a mark that shows the rollback: the backup lacks only the last second before the holder crashed, or a writer's last flush. The disks are then the same as
+  after a plain failure of the writer. Only one more fsync before each acknowledgment could tell the two apart.
+- **A false alarm** comes if the holder never heard the boot in which a witness was fenced, did hear a later one, and that witness is lost in the second before the audit.
+- **After `keel topic revive`** there are no witnesses. So every tail is reported, even one that nobody acknowledged, and once for each holder.
+- **A listed tail may end with records that were resent**, and so are in the topic too. A batch keeps only its last sequence number, so they cannot be matched.
+- **The entries of a disk that never returns stay** until their topics are deleted: one for each segment that was fenced without it.
 - A rollback also takes back Raft entries. Nothing here recovers those.
 
 `OrphanedTailTest` tells the stories, and `OrphanCommandsIT` runs the commands against real brokers.

@@ -31,8 +31,7 @@ discarded. The same could happen between `DiscardSurplus` and the audit that it 
 
 - An audit asks every vnode, since the store does not know a topic's name. So the audit of all copies runs only after a start or a return to the roster, at 500 copies every 10 s.
   It is skipped on an empty disk, and [has jitter](failure-detector.md#a-thousand-simulated-brokers) on a large ring. An audit that one vnode orders still asks them all.
-- A replaced follower first completes its copy, since that is how a tail is found, and only then discards it.
-- A copy that reaches beyond its segment's sealed end is kept. If its disk had been forgotten, the tail is not listed in the cluster's status.
-- The vnode does not know the keys of a segment that has expired or was sealed empty. So a forgotten disk keeps such a copy until every key's retention floor has passed its end, which a quiet key may never do.
+- A replaced follower first completes its copy, and only then discards it.
+- A copy that its seal did not hear from is kept until [the verdict on its tail](orphaned-tails.md).
 - An audit of copies that the metadata does not name costs one more request for each replica concerned. Three replicas that all die after they have confirmed take the segment with them, as they would if the fourth copy had gone a moment earlier.
 - A discarded copy leaves an empty row in the broker's catalog.

@@ -117,7 +117,7 @@ final class DataPlane implements RpcHandler {
     DataContext context =
         new DataContext(loop, identity.disk(), identity.boot(), store, peers, router, traffic);
     this.writers = new SegmentWriters(context);
-    this.replicaHandler = new ReplicaRequestHandler(context, writers);
+    this.replicaHandler = new ReplicaRequestHandler(context, writers, identity.recentBoots());
     this.auditor = new CopyAuditor(context, writers);
     this.damage = new DamageReporter(context, writers);
     this.subscriptions = new Subscriptions(context, writers);
@@ -235,14 +235,9 @@ final class DataPlane implements RpcHandler {
         auditor.keep(completeCopy.id());
         replicaHandler.completeCopy(completeCopy, completeCopy.replyTo(done));
       }
-      case DataRequest.AuditCopy audit ->
-          auditor.audit(
-              audit.id(),
-              done.delegateFailure(
-                  audited ->
-                      audit
-                          .replyTo(done)
-                          .ok(new DataRequest.ReplicaTask.CopyEnd(store.end(audit.id())))));
+      case DataRequest.AuditCopy audit -> auditor.audit(audit.id(), audit.replyTo(done));
+      case DataRequest.MeasureCopies measure ->
+          replicaHandler.measureCopies(measure, measure.replyTo(done));
       case DataRequest.ConfirmCopies confirm ->
           replicaHandler.confirmCopies(confirm, confirm.replyTo(done));
       case DeleteCopy deleteCopy -> replicaHandler.deleteCopy(deleteCopy, deleteCopy.replyTo(done));

@@ -1,6 +1,7 @@
 package dev.keel.broker.identity;
 
 import dev.keel.protocol.cluster.Boot;
+import dev.keel.protocol.cluster.BootHistory;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
@@ -25,6 +26,9 @@ public record DiskIdentity(
       new SingleRecordFile<>("identity", 3, Codec.of(DiskIdentity.class));
 
   private static final int MAX_PAST_BOOTS = 256;
+
+  /** More than a peer keeps watermarks for. */
+  private static final int RECENT_BOOTS = 4;
 
   static DiskIdentity fresh(BrokerId broker, @Nullable ClusterMap map, RandomGenerator random) {
     return new DiskIdentity(
@@ -52,6 +56,13 @@ public record DiskIdentity(
     boolean forgotten =
         past.size() == MAX_PAST_BOOTS && seen.boot().value() < past.getFirst().boot().value();
     return !forgotten || past.getFirst().units() < seen.units();
+  }
+
+  public BootHistory recentBoots() {
+    return new BootHistory(
+        disk,
+        boot,
+        List.copyOf(past.subList(Math.max(0, past.size() - RECENT_BOOTS), past.size())));
   }
 
   public DiskIdentity with(ClusterMap newMap) {

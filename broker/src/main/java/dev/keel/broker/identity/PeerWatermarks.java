@@ -20,6 +20,7 @@ final class PeerWatermarks {
 
   private final SequencedMap<DiskId, List<FlushWatermark>> byDisk = new LinkedHashMap<>();
 
+  /** In the order in which the boots were first heard. */
   List<FlushWatermark> of(DiskId disk) {
     return List.copyOf(byDisk.getOrDefault(disk, List.of()));
   }
@@ -27,13 +28,17 @@ final class PeerWatermarks {
   /** Adds a watermark, and says whether it was new or higher. */
   boolean add(FlushWatermark watermark) {
     List<FlushWatermark> boots = byDisk.getOrDefault(watermark.disk(), new ArrayList<>());
-    for (FlushWatermark known : boots) {
-      if (known.boot().equals(watermark.boot()) && known.units() >= watermark.units()) {
-        return false;
-      }
+    int known = 0;
+    while (known < boots.size() && !boots.get(known).boot().equals(watermark.boot())) {
+      known++;
     }
-    boots.removeIf(known -> known.boot().equals(watermark.boot()));
-    boots.add(watermark);
+    if (known == boots.size()) {
+      boots.add(watermark);
+    } else if (boots.get(known).units() < watermark.units()) {
+      boots.set(known, watermark);
+    } else {
+      return false;
+    }
     if (boots.size() > BOOTS_PER_DISK) {
       boots.removeFirst();
     }

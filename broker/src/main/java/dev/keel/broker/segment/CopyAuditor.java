@@ -126,15 +126,16 @@ public final class CopyAuditor {
         Stream.generate(asked::remove).limit(Math.min(asked.size(), COPIES_AT_ONCE)).toList();
     batch.forEach(each -> auditing.put(each.segment(), store.end(each.segment())));
     auditing.values().removeIf(end -> end == 0);
-    Map<SegmentId, Long> ends = new LinkedHashMap<>(auditing);
+    List<SegmentId> copies = List.copyOf(auditing.keySet());
     Ring ring = context.router().ring();
     Gather.<Vnode, Needed>all(
-        ends.isEmpty() ? List.of() : ring.vnodes(),
+        copies.isEmpty() ? List.of() : ring.vnodes(),
         (vnode, answered) ->
             context
                 .router()
                 .call(
-                    new FindNeededCopies(vnode.id(), context.self(), ends, ring.lastHashOf(vnode)),
+                    new FindNeededCopies(
+                        vnode.id(), context.self(), copies, ring.lastHashOf(vnode)),
                     REQUEST_TIMEOUT,
                     answered),
         result -> {

@@ -8,8 +8,10 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.wire.VnodeRequest.ReportDamage;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 
@@ -61,6 +63,8 @@ public final class DamageReporter {
     }
     List<SegmentId> some = damaged.stream().limit(MAX_REPORTED).toList();
     some.forEach(damaged::addLast);
+    Map<SegmentId, Long> ends = new LinkedHashMap<>();
+    some.forEach(segment -> ends.put(segment, context.store().end(segment)));
     Ring ring = context.router().ring();
     Gather.<Vnode, ReportDamage.Accepted>all(
         ring.vnodes(),
@@ -68,26 +72,30 @@ public final class DamageReporter {
             context
                 .router()
                 .call(
-                    new ReportDamage(vnode.id(), context.self(), some, ring.lastHashOf(vnode)),
+                    new ReportDamage(vnode.id(), context.self(), ends, ring.lastHashOf(vnode)),
                     REQUEST_TIMEOUT,
                     answered),
         result -> {
           if (result instanceof Result.Ok<List<ReportDamage.Accepted>>(var answers)) {
-            releaseUnreferenced(some, answers);
+            releaseUnneeded(ends, answers);
           }
           context.loop().schedule(PERIOD, this::report);
         });
   }
 
   /**
-   * A lost disk may return with copies that no vnode references. They will never be repaired, and
-   * their segments are sealed or deleted, so the damaged data can be released.
+   * A repair ends at the sealed end, and a lost disk may return with copies that no vnode
+   * references. What remains of the damaged version is released once no vnode needs it, unless the
+   * copy has changed since the report.
    */
-  private void releaseUnreferenced(List<SegmentId> reported, List<ReportDamage.Accepted> answers) {
+  private void releaseUnneeded(Map<SegmentId, Long> reported, List<ReportDamage.Accepted> answers) {
     Set<SegmentId> wanted = new HashSet<>();
     answers.forEach(answer -> wanted.addAll(answer.segments()));
-    reported.stream()
-        .filter(segment -> !wanted.contains(segment))
-        .forEach(context.store()::markComplete);
+    reported.forEach(
+        (segment, end) -> {
+          if (!wanted.contains(segment) && context.store().end(segment) == end) {
+            context.store().markComplete(segment);
+          }
+        });
   }
 }

@@ -2,6 +2,7 @@ package dev.keel.broker.segment;
 
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.cluster.BootHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.CopySummary;
@@ -10,9 +11,10 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.wire.DataRequest.CompleteCopy;
 import dev.keel.protocol.wire.DataRequest.ConfirmCopies;
 import dev.keel.protocol.wire.DataRequest.DeleteCopy;
+import dev.keel.protocol.wire.DataRequest.Fence;
 import dev.keel.protocol.wire.DataRequest.FillCopy;
+import dev.keel.protocol.wire.DataRequest.MeasureCopies;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
-import dev.keel.protocol.wire.DataRequest.ReplicaTask.CopyEnd;
 import dev.keel.protocol.wire.DataRequest.Replicate;
 import dev.keel.protocol.wire.DataRequest.Seek;
 import dev.keel.protocol.wire.DataRequest.SeekEach;
@@ -33,11 +35,13 @@ public final class ReplicaRequestHandler {
   private final DataContext context;
   private final SegmentStore store;
   private final SegmentWriters writers;
+  private final BootHistory boots;
   private final CopyFetcher copyFetcher;
   private final Backfill backfill;
   private final RepairReadQueue repairReadQueue;
 
-  public ReplicaRequestHandler(DataContext context, SegmentWriters writers) {
+  public ReplicaRequestHandler(DataContext context, SegmentWriters writers, BootHistory boots) {
+    this.boots = boots;
     this.context = context;
     this.store = context.store();
     this.writers = writers;
@@ -79,7 +83,7 @@ public final class ReplicaRequestHandler {
    * <p>A damaged copy may have lost what it acknowledged, so it gives no length. The seal may not
    * be able to do without it, so it is repaired meanwhile, which needs no agreed end.
    */
-  public void fence(Segment segment, Callback<CopySummary> done) {
+  public void fence(Segment segment, Callback<Fence.Fenced> done) {
     DiskId writer = segment.placement().writer();
     if (!store.isFenced(segment.id()) && !writer.equals(context.self())) {
       // The sealer may be unable to reach a writer that we and its readers still can.
@@ -92,7 +96,7 @@ public final class ReplicaRequestHandler {
       done.refuse(ErrorCode.UNAVAILABLE, "This broker's copy of the segment is being mended.");
     } else {
       CopySummary summary = store.summary(segment.id());
-      store.afterFlush(() -> done.ok(summary));
+      store.afterFlush(() -> done.ok(new Fence.Fenced(summary, boots)));
     }
   }
 
@@ -105,23 +109,22 @@ public final class ReplicaRequestHandler {
 
   /**
    * Records beyond the sealed end may have been acknowledged, so only the vnode may delete them.
+   * That holds for those of a damaged version too, which the {@link DamageReporter} releases.
    */
-  public void completeCopy(CompleteCopy request, Callback<CopyEnd> done) {
-    if (request.end() == request.start() && store.end(request.id()) == 0) {
-      deleteCopy(new DeleteCopy(request.id(), 0), done);
-      return;
-    }
+  public void completeCopy(CompleteCopy request, Callback<Done> done) {
     fence(request.id());
     backfill.fill(
         new CopyFetcher.Target(request.id(), request.start(), request.end(), request.replicas()),
         done.delegateFailure(
             full -> {
-              store.markComplete(request.id());
-              reportEnd(request.id(), done);
+              if (store.damagedEnd(request.id()).isEmpty()) {
+                store.markComplete(request.id());
+              }
+              flushThen(done);
             }));
   }
 
-  public void deleteCopy(DeleteCopy request, Callback<CopyEnd> done) {
+  public void deleteCopy(DeleteCopy request, Callback<Done> done) {
     writers.abandon(request.id());
     store.delete(request.id());
     // This scans every local segment, which a failover's thousands of rolls must not each do.
@@ -130,7 +133,16 @@ public final class ReplicaRequestHandler {
       writers.abandonBelow(lowestKept);
       store.deleteBelow(lowestKept);
     }
-    reportEnd(request.id(), done);
+    flushThen(done);
+  }
+
+  public void measureCopies(MeasureCopies request, Callback<MeasureCopies.Ends> done) {
+    Map<SegmentId, Long> ends = new LinkedHashMap<>();
+    for (SegmentId segment : request.segments()) {
+      fence(segment);
+      ends.put(segment, store.damagedEnd(segment).orElse(store.end(segment)));
+    }
+    store.afterFlush(() -> done.ok(new MeasureCopies.Ends(ends)));
   }
 
   /** A copy that was found damaged has restarted empty, so it is not confirmed. */
@@ -187,11 +199,6 @@ public final class ReplicaRequestHandler {
 
   private static CopyFetcher.Target target(Segment segment, long end, List<DiskId> sources) {
     return new CopyFetcher.Target(segment.id(), segment.start(), end, sources);
-  }
-
-  private void reportEnd(SegmentId segment, Callback<CopyEnd> done) {
-    CopyEnd end = new CopyEnd(store.end(segment));
-    store.afterFlush(() -> done.ok(end));
   }
 
   private void flushThen(Callback<Done> done) {

@@ -113,12 +113,18 @@ final class AgedVnode {
     apply(new TopicCommand.BeginSeal(topic.name(), ids, plan));
     apply(
         new TopicCommand.FinishSeal(
-            topic.name(), ids, ends, plan, placements(plan.successors().size()), nowMillis));
+            topic.name(),
+            ids,
+            ends,
+            plan,
+            placements(plan.successors().size()),
+            nowMillis,
+            List.of()));
     apply(new TopicCommand.DateSegments(ids, nowMillis + random.nextInt(1_000)));
     ReplicaTaskQueues tasks = state.topics().replicaTasks();
     for (DiskId replica : tasks.replicasWithTasks()) {
       List.copyOf(tasks.tasksOf(replica))
-          .forEach(task -> apply(new TopicCommand.FinishReplicaTask(replica, task, 0)));
+          .forEach(task -> apply(new TopicCommand.FinishReplicaTask(replica, task)));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.keel.common.Bytes;
 import dev.keel.common.Done;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.Tag;
+import dev.keel.protocol.cluster.BootHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.group.GroupName;
@@ -123,7 +124,9 @@ public sealed interface DataRequest<R> extends Request<R> {
 
   /** Has a replica flush a fence, and then say what it holds, unless that is damaged. */
   @Tag(107)
-  record Fence(Segment segment) implements DataRequest<CopySummary>, BetweenBrokers {}
+  record Fence(Segment segment) implements DataRequest<Fence.Fenced>, BetweenBrokers {
+    public record Fenced(CopySummary copy, BootHistory witness) {}
+  }
 
   /**
    * Fences too, and has a replica copy from another until it holds the records up to {@code end}.
@@ -133,30 +136,23 @@ public sealed interface DataRequest<R> extends Request<R> {
       implements DataRequest<Done>, BetweenBrokers {}
 
   /** A task that a vnode keeps in its Raft log until a replica has done it. */
-  sealed interface ReplicaTask extends DataRequest<ReplicaTask.CopyEnd>, BetweenBrokers {
+  sealed interface ReplicaTask extends DataRequest<Done>, BetweenBrokers {
     SegmentId id();
-
-    /** The position after the last record that the replica then has of the segment, or 0. */
-    record CopyEnd(long position) {}
   }
 
   /**
    * A {@link FillCopy} up to the committed end, after which the replica can forget the producers. A
-   * copy that is longer is kept as it is, and one with no records is deleted.
-   *
-   * @param revived whether the end was taken without a majority. The vnode reads it back when the
-   *     task finishes, since it keeps no other record of a segment that was sealed empty
+   * copy that is longer is kept as it is.
    */
   @Tag(109)
-  record CompleteCopy(SegmentId id, long start, long end, List<DiskId> replicas, boolean revived)
-      implements DataRequest<ReplicaTask.CopyEnd>, ReplicaTask {}
+  record CompleteCopy(SegmentId id, long start, long end, List<DiskId> replicas)
+      implements DataRequest<Done>, ReplicaTask {}
 
   /**
    * Deletes a copy, and those of all the topic's segments with a number below {@code lowestKept}.
    */
   @Tag(110)
-  record DeleteCopy(SegmentId id, long lowestKept)
-      implements DataRequest<ReplicaTask.CopyEnd>, ReplicaTask {}
+  record DeleteCopy(SegmentId id, long lowestKept) implements DataRequest<Done>, ReplicaTask {}
 
   /**
    * Succeeds only if the broker's journal holds all that these flush watermarks of its disk cover.
@@ -217,7 +213,14 @@ public sealed interface DataRequest<R> extends Request<R> {
    * request is harmless.
    */
   @Tag(130)
-  record AuditCopy(SegmentId id) implements DataRequest<ReplicaTask.CopyEnd>, ReplicaTask {}
+  record AuditCopy(SegmentId id) implements DataRequest<Done>, ReplicaTask {}
+
+  /** Fences a replica's copies of sealed segments, and asks where each ends, damaged or not. */
+  @Tag(138)
+  record MeasureCopies(List<SegmentId> segments)
+      implements DataRequest<MeasureCopies.Ends>, BetweenBrokers {
+    public record Ends(Map<SegmentId, Long> bySegment) {}
+  }
 
   /** Asks which of a replica's copies have been flushed up to these sealed ends. */
   @Tag(137)

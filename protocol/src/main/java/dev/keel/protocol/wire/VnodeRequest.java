@@ -124,17 +124,20 @@ public sealed interface VnodeRequest<R> extends Request<R>
   @Tag(406)
   record ReportLoad(VnodeId vnode, List<SegmentLoad> loads) implements ById<Done>, BetweenBrokers {}
 
-  /** Reports a replica's damaged copies, some of which may be of this vnode's segments. */
+  /**
+   * Reports a replica's damaged copies, some of which may be of this vnode's segments. {@code ends}
+   * has how far each has been repaired.
+   */
   @Tag(407)
-  record ReportDamage(VnodeId vnode, DiskId replica, List<SegmentId> segments, long lastHash)
+  record ReportDamage(VnodeId vnode, DiskId replica, Map<SegmentId, Long> ends, long lastHash)
       implements ById<ReportDamage.Accepted>, BetweenBrokers {
-    /** The segments that the vnode will repair. */
+    /** The segments whose damaged versions the vnode still needs. */
     public record Accepted(List<SegmentId> segments) {}
   }
 
-  /** Asks which of a broker's copies this vnode needs. {@code ends} has each copy's end. */
+  /** Asks which of a broker's copies this vnode needs. */
   @Tag(430)
-  record FindNeededCopies(VnodeId vnode, DiskId holder, Map<SegmentId, Long> ends, long lastHash)
+  record FindNeededCopies(VnodeId vnode, DiskId holder, List<SegmentId> copies, long lastHash)
       implements ById<FindNeededCopies.Needed>, BetweenBrokers {
     public record Needed(List<SegmentId> segments) {}
   }

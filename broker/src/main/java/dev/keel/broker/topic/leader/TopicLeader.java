@@ -152,7 +152,7 @@ public final class TopicLeader {
               taskRunner.wake();
               rereplicator.noteSealed(segment);
             });
-    this.orphans = new OrphanAudit(context, taskRunner);
+    this.orphans = new OrphanAudit(context);
     this.rounds = context.loop().every(ROUND, this::runRound);
     sealer.resume();
   }
@@ -190,7 +190,7 @@ public final class TopicLeader {
         .leadership()
         .readIndex(
             done.delegateFailure(
-                term -> damageRepair.repair(report.replica(), report.segments(), done)));
+                term -> damageRepair.repair(report.replica(), report.ends(), done)));
   }
 
   public void revoke(RevokePermits request, Callback<RevokePermits.Revoked> done) {
@@ -221,7 +221,7 @@ public final class TopicLeader {
 
   /** The orphaned tails that may have been acknowledged. */
   public List<OrphanedTail> suspectOrphans() {
-    return orphans.suspects();
+    return context.topics().orphanedTails();
   }
 
   /**
@@ -274,7 +274,7 @@ public final class TopicLeader {
       case ReplaceFollower replaceFollower ->
           followerReplacement.chooseReplacement(replaceFollower, replaceFollower.replyTo(done));
       case ReadOrphans read -> orphans.read(read, read.replyTo(done));
-      case DiscardOrphans discard -> orphans.drop(List.of(discard.tail()), discard.replyTo(done));
+      case DiscardOrphans discard -> orphans.discard(discard.tail(), discard.replyTo(done));
       case Locate locate -> locator.locate(locate, locate.replyTo(done));
       case Resolve resolve ->
           withTopic(
@@ -471,6 +471,7 @@ public final class TopicLeader {
 
   private void runRound() {
     taskRunner.newRound();
+    orphans.runRound();
     retention.runRound();
     autoSplitMerge.runRound();
     // While many brokers answer late, moving or copying segments makes them later still.
@@ -481,7 +482,6 @@ public final class TopicLeader {
       writerBalancer.runRound(clusterFitness);
       census.whenCurrent(Callback.of(current -> runRepairRound(), resigned -> {}));
       idleBalancer.runRound(clusterFitness);
-      orphans.runRound();
     }
   }
 

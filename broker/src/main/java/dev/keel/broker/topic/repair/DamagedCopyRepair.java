@@ -13,6 +13,7 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.wire.VnodeRequest.ReportDamage;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -37,11 +38,24 @@ public final class DamagedCopyRepair {
     this.onMarkedIncomplete = onMarkedIncomplete;
   }
 
+  /**
+   * The damaged version of a copy is needed until the copy is whole, and while it may have a tail.
+   */
   public void repair(
-      DiskId replica, List<SegmentId> segments, Callback<ReportDamage.Accepted> done) {
-    List<SegmentId> active = segments.stream().filter(id -> rangeOf(id).isPresent()).toList();
-    List<SegmentId> ended = segments.stream().filter(id -> isKeptBy(replica, id)).toList();
-    done.ok(new ReportDamage.Accepted(Stream.concat(active.stream(), ended.stream()).toList()));
+      DiskId replica, Map<SegmentId, Long> ends, Callback<ReportDamage.Accepted> done) {
+    List<SegmentId> active = ends.keySet().stream().filter(id -> rangeOf(id).isPresent()).toList();
+    List<SegmentId> ended =
+        ends.entrySet().stream()
+            .filter(copy -> isShort(replica, copy.getKey(), copy.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    List<SegmentId> withTails =
+        ends.keySet().stream()
+            .filter(id -> context.topics().tails().isHeldBy(replica, id))
+            .toList();
+    done.ok(
+        new ReportDamage.Accepted(
+            Stream.of(active, ended, withTails).flatMap(List::stream).toList()));
 
     active.stream()
         .flatMap(id -> rangeOf(id).stream())
@@ -78,8 +92,8 @@ public final class DamagedCopyRepair {
         .flatMap(topic -> topic.rangeOf(id));
   }
 
-  private boolean isKeptBy(DiskId replica, SegmentId id) {
+  private boolean isShort(DiskId replica, SegmentId id, long end) {
     SealedSegment segment = context.topics().sealed(id);
-    return segment != null && segment.replicas().contains(replica);
+    return segment != null && segment.replicas().contains(replica) && end < segment.end();
   }
 }

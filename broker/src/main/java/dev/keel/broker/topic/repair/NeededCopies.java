@@ -26,7 +26,7 @@ import java.util.Set;
 
 /**
  * Decides, for one audit, which of a broker's copies a vnode needs. A copy that may hold an
- * orphaned tail is needed, whether or not the tail is recorded.
+ * orphaned tail is needed until the verdict on that tail.
  *
  * <p>A copy of a retained segment is surplus only once three replicas have confirmed complete
  * copies during this audit. Neither the metadata nor gossip can show that those copies still exist.
@@ -36,7 +36,7 @@ public final class NeededCopies {
   private final TopicContext context;
   private final TopicStateMachine topics;
   private final DiskId holder;
-  private final Map<SegmentId, Long> copyEnds;
+  private final List<SegmentId> copies;
   private final Set<SegmentId> needed = new LinkedHashSet<>();
 
   /** The retained segments whose metadata does not name the holder. */
@@ -48,12 +48,12 @@ public final class NeededCopies {
     this.context = context;
     this.topics = context.topics();
     this.holder = request.holder();
-    this.copyEnds = request.ends();
+    this.copies = request.copies();
   }
 
   /** Must follow a ReadIndex round. */
   public void find(Callback<Needed> done) {
-    copyEnds.forEach(this::checkMetadata);
+    copies.forEach(this::checkMetadata);
     Map<DiskId, Map<SegmentId, Long>> questions = new LinkedHashMap<>();
     for (SealedSegment segment : unlisted) {
       segment.replicas().stream()
@@ -70,7 +70,7 @@ public final class NeededCopies {
         answers -> keepUnconfirmed(done));
   }
 
-  private void checkMetadata(SegmentId id, long copyEnd) {
+  private void checkMetadata(SegmentId id) {
     Topic topic = topics.find(id.topic());
     if (topic == null) {
       return;
@@ -79,14 +79,9 @@ public final class NeededCopies {
     if (sealed != null && !sealed.replicas().contains(holder)) {
       unlisted.add(sealed);
     }
-    // A segment with no record has expired, or was sealed empty so that the whole copy is a tail.
-    boolean hasWantedRecords =
-        sealed == null
-            ? !topic.hasExpiredBeyond(id, copyEnd)
-            : sealed.replicas().contains(holder) || copyEnd > sealed.end();
-    if (hasWantedRecords
+    if ((sealed == null ? !topic.hasEverOpened(id) : sealed.replicas().contains(holder))
         || topic.rangeOf(id).isPresent()
-        || topics.orphans().isHeldBy(holder, id)
+        || topics.tails().isHeldBy(holder, id)
         || topics.replicaTasks().isCompleting(holder, id)) {
       needed.add(id);
     }

@@ -1,67 +1,64 @@
 package dev.keel.broker.topic.repair;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
+import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.state.PossibleTail;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.cluster.BootHistory;
+import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.Departure;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.wire.ClusterRequest.GetWatermarks;
+import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.DataRequest.CheckWatermarks;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.protocol.wire.TopicRequest.ReadOrphans;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
- * Decides whether an orphaned tail may have been acknowledged.
+ * Judges each {@link PossibleTail} once its holder is up.
  *
- * <p>A seal takes the longest copy of a majority, so it leaves out an acknowledged record only if a
- * peer of the holder had been rolled back when it gave its length. The holder saw that peer's flush
- * watermarks while the two replicated the record. So if every peer matches the watermarks that the
- * holder has of it, the tail is the unacknowledged one of a failed writer, and is dropped. A peer
- * that does not match is quarantined, and so becomes a lost disk. A lost disk can prove nothing,
- * and then the tail is reported and kept until an operator discards it.
- *
- * <p>So is every tail of a revived segment, whose seal did not hear from a majority.
+ * <p>A seal takes the longest copy of a majority, its witnesses, so it leaves out an acknowledged
+ * record only if a witness had been rolled back. The holder saw that witness's flush watermarks
+ * while the two replicated the record, and the seal recorded the witness's boots. If those cover
+ * the watermarks, the tail is the unacknowledged one of a failed writer, even if the witness has
+ * since been lost. Any other tail is orphaned, and kept until an operator discards it.
  */
 public final class OrphanAudit {
   private static final int READ_BYTES = 512 << 10;
 
-  /** Tails with the same replicas share one audit. */
-  private record Replicas(DiskId holder, List<DiskId> peers) {}
-
-  private final TopicContext context;
-  private final ReplicaTaskRunner taskRunner;
-  private final Set<Replicas> auditing = new HashSet<>();
-
-  public OrphanAudit(TopicContext context, ReplicaTaskRunner taskRunner) {
-    this.context = context;
-    this.taskRunner = taskRunner;
+  private enum Witness {
+    SOUND,
+    IN_DOUBT
   }
 
-  /** The tails that may have been acknowledged. */
-  public List<OrphanedTail> suspects() {
-    var map = context.view().get().map();
-    return context.topics().orphans().all().stream()
-        .filter(tail -> tail.revived() || !tail.peers().stream().allMatch(map::isServing))
-        .toList();
+  private final TopicContext context;
+  private final Set<DiskId> auditing = new HashSet<>();
+
+  public OrphanAudit(TopicContext context) {
+    this.context = context;
   }
 
   /**
    * For each draining disk, how many of its copies may hold acknowledged records beyond the sealed
-   * end: its tails, audited or not, and the copies whose end it has yet to report. A broker that is
-   * down cannot be audited, so once it is lost or to be removed, only its suspect tails count.
+   * end. A broker that is down cannot be audited, so once it is lost or to be removed, only its
+   * orphaned tails count.
    */
   public Map<DiskId, Integer> possibleTailsOfDrainingDisks() {
     ClusterView view = context.view().get();
@@ -72,10 +69,13 @@ public final class OrphanAudit {
             (disk, departure) -> {
               boolean auditable =
                   view.isUp(disk) || (departure == Departure.DRAIN && !view.map().isLost(disk));
-              List<OrphanedTail> tails = auditable ? context.topics().orphans().all() : suspects();
               long count =
-                  tails.stream().filter(tail -> tail.holder().equals(disk)).count()
-                      + (auditable ? taskRunner.copiesWithUnknownEnd(disk) : 0);
+                  context
+                      .topics()
+                      .tails()
+                      .heldBy(disk)
+                      .filter(tail -> auditable || tail.isOrphaned())
+                      .count();
               if (count > 0) {
                 counts.put(disk, (int) count);
               }
@@ -84,19 +84,12 @@ public final class OrphanAudit {
   }
 
   public void runRound() {
-    context.topics().orphans().all().stream()
-        .filter(tail -> !tail.revived() && context.isUsable(tail.holder()))
-        .filter(tail -> tail.peers().stream().allMatch(context::isUsable))
-        .collect(
-            groupingBy(
-                tail -> new Replicas(tail.holder(), tail.peers()), LinkedHashMap::new, toList()))
-        .forEach(this::audit);
+    context.topics().tails().holders().stream().filter(context::isUsable).forEach(this::audit);
   }
 
   public void read(ReadOrphans request, Callback<ReadCopy.Batches> done) {
     OrphanedTail tail = request.tail();
-    // The whole tail must match, or a caller could read any topic's under the name of its own.
-    if (context.topics().orphans().contains(tail)) {
+    if (context.topics().lists(tail)) {
       ReadCopy readCopy = new ReadCopy(tail.segment(), request.from(), tail.to(), READ_BYTES, true);
       context.replicas().call(tail.holder(), readCopy, done);
     } else {
@@ -104,28 +97,128 @@ public final class OrphanAudit {
     }
   }
 
-  public void drop(List<OrphanedTail> tails, Callback<Done> done) {
-    context.leadership().propose(new TopicCommand.DropOrphans(tails), done);
+  public void discard(OrphanedTail tail, Callback<Done> done) {
+    context.leadership().propose(new TopicCommand.DiscardTail(tail), done);
   }
 
-  private void audit(Replicas replicas, List<OrphanedTail> tails) {
-    if (auditing.add(replicas)) {
-      Callback<Done> finished = result -> auditing.remove(replicas);
-      Gather.<DiskId, Done>all(
-          replicas.peers(),
-          (peer, matched) -> checkWatermarks(replicas.holder(), peer, matched),
-          finished.delegateFailure(allMatched -> drop(tails, finished)));
+  private void audit(DiskId holder) {
+    List<PossibleTail> tails =
+        context
+            .topics()
+            .tails()
+            .heldBy(holder)
+            .filter(tail -> !tail.isOrphaned())
+            .limit(TopicCommand.MAX_SEGMENTS)
+            .toList();
+    if (!tails.isEmpty() && auditing.add(holder)) {
+      Callback<Done> finished = result -> auditing.remove(holder);
+      context
+          .replicas()
+          .call(
+              holder,
+              new DataRequest.MeasureCopies(tails.stream().map(PossibleTail::segment).toList()),
+              finished.delegateFailure(ends -> judge(holder, tails, ends.bySegment(), finished)));
     }
   }
 
-  private void checkWatermarks(DiskId holder, DiskId peer, Callback<Done> done) {
+  private void judge(
+      DiskId holder, List<PossibleTail> tails, Map<SegmentId, Long> ends, Callback<Done> done) {
+    Predicate<PossibleTail> exists = tail -> requireNonNull(ends.get(tail.segment())) > tail.from();
+    List<BootHistory> witnesses =
+        tails.stream()
+            .filter(exists)
+            .flatMap(tail -> tail.witnesses().stream())
+            .distinct()
+            .toList();
+    Gather.<BootHistory, Witness>each(
+        witnesses,
+        (witness, examined) -> examine(holder, witness, examined),
+        results -> {
+          List<SegmentId> harmless = new ArrayList<>();
+          Map<SegmentId, Long> orphaned = new LinkedHashMap<>();
+          for (PossibleTail tail : tails) {
+            if (!exists.test(tail)) {
+              harmless.add(tail.segment());
+              continue;
+            }
+            List<Witness> examined =
+                Gather.values(
+                    tail.witnesses().stream().map(witnesses::indexOf).map(results::get).toList());
+            if (tail.isRevived() || examined.contains(Witness.IN_DOUBT)) {
+              orphaned.put(tail.segment(), requireNonNull(ends.get(tail.segment())));
+            } else if (examined.size() == tail.witnesses().size()) {
+              harmless.add(tail.segment());
+            }
+          }
+          if (harmless.isEmpty() && orphaned.isEmpty()) {
+            done.ok(Done.DONE);
+          } else {
+            context
+                .leadership()
+                .propose(new TopicCommand.JudgeTails(holder, harmless, orphaned), done);
+          }
+        });
+  }
+
+  private void examine(DiskId holder, BootHistory witness, Callback<Witness> done) {
+    watermarksAt(
+        holder,
+        witness,
+        done.delegateFailure(
+            seen -> {
+              // The boots that the holder heard after the witness's own came after the seal.
+              boolean covered =
+                  seen.stream()
+                      .takeWhile(mark -> !mark.boot().equals(witness.boot()))
+                      .allMatch(witness::covers);
+              boolean lost = !context.map().isServing(witness.disk());
+              if (covered && lost) {
+                askEveryBroker(witness, done);
+              } else if (covered) {
+                done.ok(Witness.SOUND);
+              } else if (lost) {
+                done.ok(Witness.IN_DOUBT);
+              } else {
+                askWitness(witness.disk(), seen, done);
+              }
+            }));
+  }
+
+  /** The holder may have missed the boot of the seal, and heard a later one. */
+  private void askWitness(DiskId witness, List<FlushWatermark> seen, Callback<Witness> done) {
     context
         .replicas()
         .call(
-            holder,
-            new GetWatermarks(context.view().get().map().id(), peer),
-            done.delegateFailure(
-                seen ->
-                    context.replicas().call(peer, new CheckWatermarks(seen.watermarks()), done)));
+            witness,
+            new CheckWatermarks(seen),
+            Callback.of(
+                matched -> done.ok(Witness.SOUND),
+                failure ->
+                    done.complete(
+                        failure.code() == ErrorCode.CONFLICT
+                            ? Result.ok(Witness.IN_DOUBT)
+                            : Result.failed(failure))));
+  }
+
+  /** A lost witness may have been quarantined for a watermark that only another broker has. */
+  private void askEveryBroker(BootHistory witness, Callback<Witness> done) {
+    Gather.<DiskId, List<FlushWatermark>>all(
+        context.map().serving().stream().map(Broker::disk).filter(context::isUsable).toList(),
+        (broker, seen) -> watermarksAt(broker, witness, seen),
+        done.delegateFailure(
+            seen ->
+                done.ok(
+                    seen.stream().flatMap(List::stream).anyMatch(witness::isBehind)
+                        ? Witness.IN_DOUBT
+                        : Witness.SOUND)));
+  }
+
+  private void watermarksAt(DiskId broker, BootHistory of, Callback<List<FlushWatermark>> done) {
+    context
+        .replicas()
+        .call(
+            broker,
+            new GetWatermarks(context.map().id(), of.disk()),
+            done.delegateFailure(seen -> done.ok(seen.watermarks())));
   }
 }

@@ -11,7 +11,6 @@ import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.SegmentId;
-import dev.keel.protocol.topic.OrphanedTail;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -21,7 +20,7 @@ import java.util.stream.Stream;
 /**
  * Removes a disk from the vnode's state once it has been off the roster for over a day. Until then
  * its replica tasks are kept, so that a disk that returns deletes the copies that expired
- * meanwhile.
+ * meanwhile. Its possible tails stay, since it may return at any time.
  */
 public final class RemovedDiskCleanup {
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
@@ -58,8 +57,7 @@ public final class RemovedDiskCleanup {
     TopicStateMachine topics = context.topics();
     return Stream.of(
             census.segmentsByReplicas().keySet().stream().flatMap(List::stream),
-            topics.replicaTasks().replicasWithTasks().stream(),
-            topics.orphans().all().stream().map(OrphanedTail::holder))
+            topics.replicaTasks().replicasWithTasks().stream())
         .flatMap(Function.identity())
         .distinct();
   }

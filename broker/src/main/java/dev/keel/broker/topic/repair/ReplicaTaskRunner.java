@@ -4,7 +4,6 @@ import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.state.ReplicaTaskQueues;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.Done;
-import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
@@ -34,9 +33,6 @@ public final class ReplicaTaskRunner {
 
   /** Tasks that have failed in this round, and are retried in the next. */
   private final Map<DiskId, Set<SegmentId>> failedThisRound = new HashMap<>();
-
-  /** Copies that a full disk has refused to complete, which therefore end before the sealed end. */
-  private final Map<DiskId, Set<SegmentId>> shortCopies = new HashMap<>();
 
   private @Nullable DiskId failedWriter;
   private int pauseRounds;
@@ -69,18 +65,7 @@ public final class ReplicaTaskRunner {
         failedWriter != null && context.replicas().isDown(failedWriter) ? failedWriter : null;
     pauseRounds = failedWriter == null ? 0 : Math.max(0, pauseRounds - 1);
     failedThisRound.clear();
-    ReplicaTaskQueues tasks = context.topics().replicaTasks();
-    shortCopies.forEach((replica, ids) -> ids.removeIf(id -> !tasks.isCompleting(replica, id)));
-    shortCopies.values().removeIf(Set::isEmpty);
     wake();
-  }
-
-  /** How many of a replica's copies of sealed segments may, as far as is known, have a tail. */
-  long copiesWithUnknownEnd(DiskId replica) {
-    Set<SegmentId> knownShort = shortCopies.getOrDefault(replica, Set.of());
-    return context.topics().replicaTasks().tasksOf(replica).stream()
-        .filter(task -> task instanceof DataRequest.CompleteCopy && !knownShort.contains(task.id()))
-        .count();
   }
 
   public void resign() {
@@ -122,18 +107,10 @@ public final class ReplicaTaskRunner {
         .call(
             replica,
             task,
-            Callback.of(
-                end ->
+            finished.delegateFailure(
+                done ->
                     context
                         .leadership()
-                        .propose(
-                            new TopicCommand.FinishReplicaTask(replica, task, end.position()),
-                            finished),
-                failure -> {
-                  if (failure.code() == ErrorCode.DISK_FULL) {
-                    shortCopies.computeIfAbsent(replica, unused -> new HashSet<>()).add(task.id());
-                  }
-                  finished.fail(failure);
-                }));
+                        .propose(new TopicCommand.FinishReplicaTask(replica, task), finished)));
   }
 }

@@ -17,10 +17,11 @@ import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.OfflineRange;
 import dev.keel.protocol.topic.Revival;
-import dev.keel.protocol.wire.DataRequest;
+import dev.keel.protocol.wire.DataRequest.Fence;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Lets the seal of an offline range end from its surviving copy, on an operator's command. It is
@@ -39,18 +40,23 @@ public final class OfflineRangeRevival {
   }
 
   /** Fences every copy that is not lost, those of former followers too, and takes the longest. */
-  public static void longestSurvivingCopy(
-      TopicContext context, ActiveRange range, Callback<CopySummary> done) {
-    Gather.<DiskId, CopySummary>all(
-        range.replicas().stream().filter(context.map()::isServing).toList(),
-        (disk, fenced) ->
-            context.replicas().call(disk, new DataRequest.Fence(range.segment()), fenced),
+  static void longestSurvivingCopy(
+      TopicContext context, ActiveRange range, Callback<SegmentEnd> done) {
+    List<DiskId> survivors = range.replicas().stream().filter(context.map()::isServing).toList();
+    Gather.<DiskId, Fence.Fenced>all(
+        survivors,
+        (disk, fenced) -> context.replicas().call(disk, new Fence(range.segment()), fenced),
         done.delegateFailure(
-            copies ->
-                done.ok(
-                    copies.stream()
-                        .max(Comparator.comparingLong(CopySummary::end))
-                        .orElse(CopySummary.EMPTY))));
+            copies -> {
+              CopySummary longest =
+                  copies.stream()
+                      .map(Fence.Fenced::copy)
+                      .max(Comparator.comparingLong(CopySummary::end))
+                      .orElse(CopySummary.EMPTY);
+              Stream<DiskId> lost =
+                  range.replicas().stream().filter(disk -> !survivors.contains(disk));
+              done.ok(SegmentEnd.of(range.segment(), longest, lost, List.of()));
+            }));
   }
 
   public void revive(Topic topic, List<OfflineRange> named, Callback<Revival> done) {

@@ -1,5 +1,6 @@
 package dev.keel.broker.topic.seal;
 
+import dev.keel.protocol.cluster.BootHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
@@ -8,10 +9,13 @@ import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.DataRequest.Fence;
 import dev.keel.protocol.wire.DataRequest.FillCopy;
 import dev.keel.runtime.rpc.ConnectionPool;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,15 +31,16 @@ final class SegmentFencing {
   private final ConnectionPool replicas;
   private final Segment segment;
   private final Runnable onFence;
-  private final Callback<CopySummary> done;
+  private final Callback<SegmentEnd> done;
   private final Map<DiskId, CopySummary> replies = new LinkedHashMap<>();
+  private final List<BootHistory> witnesses = new ArrayList<>();
   private Map.@Nullable Entry<DiskId, CopySummary> longest;
   private int completeCopies;
   private int failures;
 
   /** {@code onFence} runs for each replica that has flushed its fence. */
   SegmentFencing(
-      ConnectionPool replicas, Segment segment, Runnable onFence, Callback<CopySummary> done) {
+      ConnectionPool replicas, Segment segment, Runnable onFence, Callback<SegmentEnd> done) {
     this.replicas = replicas;
     this.segment = segment;
     this.onFence = onFence;
@@ -47,11 +52,15 @@ final class SegmentFencing {
       replicas.call(
           replica,
           new Fence(segment),
-          Callback.of(summary -> onFenced(replica, summary), this::onFailure));
+          Callback.of(fenced -> onFenced(replica, fenced), this::onFailure));
     }
   }
 
-  private void onFenced(DiskId replica, CopySummary summary) {
+  private void onFenced(DiskId replica, Fence.Fenced fenced) {
+    CopySummary summary = fenced.copy();
+    if (longest == null) {
+      witnesses.add(fenced.witness());
+    }
     onFence.run();
     replies.put(replica, summary);
     if (longest != null) {
@@ -81,7 +90,10 @@ final class SegmentFencing {
 
   private void onCopyComplete(CopySummary end) {
     if (++completeCopies == majority()) {
-      done.ok(end);
+      Stream<DiskId> mayBeLonger =
+          segment.placement().replicas().stream()
+              .filter(disk -> !replies.containsKey(disk) || replies.get(disk).end() > end.end());
+      done.ok(SegmentEnd.of(segment, end, mayBeLonger, List.copyOf(witnesses)));
     }
   }
 

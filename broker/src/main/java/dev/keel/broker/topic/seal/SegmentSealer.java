@@ -15,7 +15,6 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
-import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
@@ -158,7 +157,7 @@ public final class SegmentSealer {
     Gather.all(
         sealJob.ranges,
         (range, found) -> findEnd(sealJob.topic, range, found),
-        finished.<List<CopySummary>>delegateFailure(ends -> commit(sealJob, ends, finished)));
+        finished.<List<SegmentEnd>>delegateFailure(ends -> commit(sealJob, ends, finished)));
   }
 
   /** An offline range must not hold up the buddy that it was being merged with. */
@@ -184,9 +183,9 @@ public final class SegmentSealer {
                 failure -> findEnds(sealJob, failures)));
   }
 
-  private void findEnd(Topic topic, ActiveRange range, Callback<CopySummary> done) {
+  private void findEnd(Topic topic, ActiveRange range, Callback<SegmentEnd> done) {
     Segment segment = range.segment();
-    Callback<CopySummary> orFromSurvivors =
+    Callback<SegmentEnd> orFromSurvivors =
         Callback.of(
             done::ok,
             failure -> {
@@ -206,7 +205,10 @@ public final class SegmentSealer {
     } else {
       context
           .replicas()
-          .call(range.writer(), new Stop(segment), Callback.of(done::ok, failure -> fence.run()));
+          .call(
+              range.writer(),
+              new Stop(segment),
+              Callback.of(end -> done.ok(new SegmentEnd(end, List.of())), failure -> fence.run()));
     }
   }
 
@@ -216,24 +218,25 @@ public final class SegmentSealer {
     }
   }
 
-  private void commit(SealJob sealJob, List<CopySummary> ends, Callback<Done> done) {
+  private void commit(SealJob sealJob, List<SegmentEnd> ends, Callback<Done> done) {
     List<Placement> placements =
         placer.place(
             sealJob.plan.successors().size(), sealJob.ids(), placementsAfterSeals(sealJob.topic));
     finishing.put(sealJob, placements);
     // Nothing follows a deletion, and the copy summaries of all a topic's ranges may not fit in a
     // Raft entry.
-    List<CopySummary> kept = sealJob.plan.equals(SealPlan.DELETE) ? List.of() : ends;
+    List<SegmentEnd> kept = sealJob.plan.equals(SealPlan.DELETE) ? List.of() : ends;
     context
         .leadership()
         .propose(
             new TopicCommand.FinishSeal(
                 sealJob.topic.name(),
                 sealJob.ids(),
-                kept,
+                kept.stream().map(SegmentEnd::summary).toList(),
                 sealJob.plan,
                 placements,
-                context.loop().wallMillis()),
+                context.loop().wallMillis(),
+                kept.stream().flatMap(end -> end.tails().stream()).toList()),
             result -> {
               finishing.remove(sealJob);
               done.complete(result);

@@ -41,9 +41,7 @@ public final class ReplicaTaskQueues {
     return tasksOf(replica).stream()
         .flatMap(
             task ->
-                task instanceof DataRequest.CompleteCopy copy && copy.end() > copy.start()
-                    ? Stream.of(copy)
-                    : Stream.empty());
+                task instanceof DataRequest.CompleteCopy copy ? Stream.of(copy) : Stream.empty());
   }
 
   /** Whether a replica may not yet hold the whole of a sealed segment. */
@@ -85,16 +83,18 @@ public final class ReplicaTaskQueues {
     }
   }
 
-  /** Returns whether the task was still pending. */
-  boolean finish(DiskId replica, DataRequest.ReplicaTask task) {
-    Map<SegmentId, DataRequest.ReplicaTask> tasks = pending.get(replica);
-    if (tasks == null || !tasks.remove(task.id(), task)) {
-      return false;
+  /** A task that has been replaced meanwhile does not end its replacement. */
+  void finish(DiskId replica, DataRequest.ReplicaTask task) {
+    if (task.equals(pending.getOrDefault(replica, Map.of()).get(task.id()))) {
+      cancel(replica, task.id());
     }
-    if (tasks.isEmpty()) {
+  }
+
+  void cancel(DiskId replica, SegmentId segment) {
+    Map<SegmentId, DataRequest.ReplicaTask> tasks = pending.get(replica);
+    if (tasks != null && tasks.remove(segment) != null && tasks.isEmpty()) {
       pending.remove(replica);
     }
-    return true;
   }
 
   void forget(DiskId replica) {

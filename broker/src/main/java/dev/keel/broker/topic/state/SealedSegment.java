@@ -18,7 +18,6 @@ import java.util.stream.Stream;
  *     timestamps
  * @param replicas those that it was written to, and any that were added since. A lost disk stays
  *     among them, as it may yet come back with the last copy.
- * @param revived whether an operator let the seal end without a majority
  */
 public record SealedSegment(
     Segment segment,
@@ -26,8 +25,7 @@ public record SealedSegment(
     long bytes,
     long lastTimestampMillis,
     long sealedByMillis,
-    List<DiskId> replicas,
-    boolean revived)
+    List<DiskId> replicas)
     implements ReplicatedSegment {
   static final long UNDATED = Long.MAX_VALUE;
 
@@ -38,7 +36,7 @@ public record SealedSegment(
 
   /** The replica task that completes a copy of this segment. */
   public CompleteCopy completeCopy() {
-    return new CompleteCopy(id(), segment.start(), end, replicas, revived);
+    return new CompleteCopy(id(), segment.start(), end, replicas);
   }
 
   boolean isDated() {
@@ -47,7 +45,7 @@ public record SealedSegment(
 
   SealedSegment datedAt(long millis) {
     long credible = Math.min(lastTimestampMillis, millis + TimestampClock.MAX_LEAD_MILLIS);
-    return new SealedSegment(segment, end, bytes, credible, millis, replicas, revived);
+    return new SealedSegment(segment, end, bytes, credible, millis, replicas);
   }
 
   SealedSegment with(DiskId added) {
@@ -60,6 +58,6 @@ public record SealedSegment(
 
   private SealedSegment on(Stream<DiskId> disks) {
     return new SealedSegment(
-        segment, end, bytes, lastTimestampMillis, sealedByMillis, disks.toList(), revived);
+        segment, end, bytes, lastTimestampMillis, sealedByMillis, disks.toList());
   }
 }

@@ -42,7 +42,6 @@ record SegmentBlock(SegmentSummary summary, Bytes rows) {
           .add(segment.start() - end)
           .add(sealed.end() - segment.start())
           .add(sealed.bytes())
-          .add(sealed.revived() ? 1 : 0)
           .add(sealed.lastTimestampMillis() - timestamp)
           .add(sealed.sealedByMillis() - sealed.lastTimestampMillis())
           .add(dictionary.indexOf(placement.boot().value()));
@@ -72,7 +71,6 @@ record SegmentBlock(SegmentSummary summary, Bytes rows) {
       long start = end + in.get();
       end = start + in.get();
       long bytes = in.get();
-      boolean revived = in.get() == 1;
       timestamp += in.get();
       long sealedBy = timestamp + in.get();
       Boot boot = new Boot(dictionary[(int) in.get()]);
@@ -87,8 +85,7 @@ record SegmentBlock(SegmentSummary summary, Bytes rows) {
               bytes,
               timestamp,
               sealedBy,
-              replicas == AS_PLACED ? placed : unpackDisks(replicas, dictionary, in),
-              revived));
+              replicas == AS_PLACED ? placed : unpackDisks(replicas, dictionary, in)));
     }
     return segments;
   }

@@ -244,12 +244,8 @@ public final class Topic {
     return gone;
   }
 
-  /**
-   * Whether retention has deleted every segment up to this one, and all keys' records up to a
-   * position.
-   */
-  public boolean hasExpiredBeyond(SegmentId segment, long position) {
-    return segment.number() < lowestNumber() && position <= floor.lowest();
+  public boolean hasEverOpened(SegmentId segment) {
+    return segment.number() < nextNumber;
   }
 
   /** The lowest number among the segments that the topic still has. */

@@ -12,6 +12,7 @@ import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The Raft commands that change a vnode's topics. The leader has already fixed every time and
@@ -51,7 +52,8 @@ public sealed interface TopicCommand {
       List<CopySummary> ends,
       SealPlan plan,
       List<Placement> placements,
-      long nowMillis)
+      long nowMillis,
+      List<PossibleTail> tails)
       implements TopicCommand {}
 
   /** Replaces a follower that an active segment's writer has dropped. */
@@ -81,21 +83,26 @@ public sealed interface TopicCommand {
     public record Addition(SegmentId segment, DiskId disk) {}
   }
 
-  /** Drops a disk's replica tasks and orphaned tails. */
+  /** Drops a disk's replica tasks. */
   @Tag(9)
   record ForgetDisk(DiskId disk) implements TopicCommand {}
 
-  /**
-   * Records a finished replica task. A {@code copyEnd} beyond the sealed end records an orphaned
-   * tail.
-   */
   @Tag(10)
-  record FinishReplicaTask(DiskId replica, DataRequest.ReplicaTask task, long copyEnd)
-      implements TopicCommand {}
+  record FinishReplicaTask(DiskId replica, DataRequest.ReplicaTask task) implements TopicCommand {}
 
-  /** Lets the holders delete these tails along with their segments. */
+  /** Gives up an orphaned tail, on an operator's word. */
   @Tag(11)
-  record DropOrphans(List<OrphanedTail> tails) implements TopicCommand {}
+  record DiscardTail(OrphanedTail tail) implements TopicCommand {}
+
+  /**
+   * Records the audit's verdicts on a disk's possible tails.
+   *
+   * @param harmless the copies that have no acknowledged record beyond the sealed end
+   * @param orphanedEnds the end of each copy that may have some
+   */
+  @Tag(22)
+  record JudgeTails(DiskId holder, List<SegmentId> harmless, Map<SegmentId, Long> orphanedEnds)
+      implements TopicCommand {}
 
   /** Has a replica fill its copies of these sealed segments again, if it still keeps them. */
   @Tag(12)

@@ -6,7 +6,6 @@ import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.TopicId;
-import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest;
 import java.util.List;
@@ -33,7 +32,7 @@ public sealed interface TopicSnapshotItem {
   record Active(TopicName topic, ActiveRange range) implements TopicSnapshotItem {}
 
   @Tag(5)
-  record Orphaned(OrphanedTail tail) implements TopicSnapshotItem {}
+  record Tail(PossibleTail tail) implements TopicSnapshotItem {}
 
   @Tag(6)
   record PendingTask(DiskId replica, DataRequest.ReplicaTask task) implements TopicSnapshotItem {}

@@ -18,7 +18,6 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.TopicName;
-import dev.keel.protocol.wire.DataRequest.CompleteCopy;
 import dev.keel.protocol.wire.DataRequest.DeleteCopy;
 import java.util.Collection;
 import java.util.Collections;
@@ -42,7 +41,8 @@ public final class TopicStateMachine {
   private final Map<TopicName, Topic> byName = new LinkedHashMap<>();
   private final Map<TopicId, Topic> byId = new HashMap<>();
   private final ReplicaTaskQueues replicaTasks = new ReplicaTaskQueues();
-  private final OrphanedTails orphans = new OrphanedTails();
+  private final PossibleTails tails = new PossibleTails();
+  private final TailVerdicts verdicts = new TailVerdicts(this);
   private final SealedSegmentEditor editor = new SealedSegmentEditor(this, replicaTasks);
   private long revision;
 
@@ -85,7 +85,7 @@ public final class TopicStateMachine {
   public boolean isSurplus(SealedSegment segment, DiskId disk, List<DiskId> kept) {
     return segment.replicas().contains(disk)
         && segment.replicas().containsAll(kept)
-        && !orphans.isHeldBy(disk, segment.id())
+        && !tails.isHeldBy(disk, segment.id())
         && Stream.concat(kept.stream(), Stream.of(disk))
             .noneMatch(replica -> replicaTasks.hasPendingTask(replica, segment.id()));
   }
@@ -99,8 +99,25 @@ public final class TopicStateMachine {
     return replicaTasks;
   }
 
-  public OrphanedTails orphans() {
-    return orphans;
+  public PossibleTails tails() {
+    return tails;
+  }
+
+  /** The tails that await an operator. */
+  public List<OrphanedTail> orphanedTails() {
+    return tails.all().filter(PossibleTail::isOrphaned).map(this::describe).toList();
+  }
+
+  /** The whole tail must match, or a caller could name any topic's under the name of its own. */
+  public boolean lists(OrphanedTail orphaned) {
+    PossibleTail tail = tails.find(orphaned.holder(), orphaned.segment());
+    return tail != null && tail.isOrphaned() && describe(tail).equals(orphaned);
+  }
+
+  private OrphanedTail describe(PossibleTail tail) {
+    TopicName topic = requireNonNull(find(tail.segment().topic())).name();
+    return new OrphanedTail(
+        topic, tail.segment(), tail.from(), tail.to(), tail.holder(), tail.isRevived());
   }
 
   public Result<Topic> find(TopicName name) {
@@ -148,11 +165,12 @@ public final class TopicStateMachine {
       case TopicCommand.ForgetDisk forgetDisk -> forgetDisk(forgetDisk.disk());
       case TopicCommand.MarkCopyIncomplete markCopyIncomplete ->
           editor.markCopyIncomplete(markCopyIncomplete.replica(), markCopyIncomplete.segments());
-      case TopicCommand.FinishReplicaTask finish -> finishReplicaTask(finish);
-      case TopicCommand.DropOrphans drop -> {
-        drop.tails().forEach(this::dropOrphans);
+      case TopicCommand.FinishReplicaTask finish -> {
+        replicaTasks.finish(finish.replica(), finish.task());
         yield APPLIED;
       }
+      case TopicCommand.JudgeTails judge -> verdicts.judge(judge);
+      case TopicCommand.DiscardTail discard -> verdicts.discard(discard.tail());
     };
   }
 
@@ -244,10 +262,11 @@ public final class TopicStateMachine {
       byName.remove(topic.name());
       byId.remove(topic.id());
       deletions++;
-      orphans.of(topic.id()).forEach(this::dropOrphans);
+      verdicts.discardAllOf(topic.id());
       replicaTasks.deleteTopic(topic.id(), topic.disks());
       return APPLIED;
     }
+    finish.tails().forEach(tails::put);
     // Successors start at the highest of the ends, so that each key's positions keep rising.
     long start = 0;
     long notBeforeMillis = 0;
@@ -309,7 +328,7 @@ public final class TopicStateMachine {
     return APPLIED;
   }
 
-  /** An empty segment is not recorded. Its replicas only check that they hold no records of it. */
+  /** An empty segment is not recorded. Its copies are deleted, unless they may have tails. */
   private void recordSealed(Topic topic, ActiveRange range, CopySummary summary) {
     if (summary.end() > range.segment().start()) {
       var kept =
@@ -319,61 +338,17 @@ public final class TopicStateMachine {
               summary.bytes(),
               summary.lastTimestampMillis(),
               SealedSegment.UNDATED,
-              range.replicas(),
-              range.reviving());
+              range.replicas());
       topic.sealedSegments().add(kept);
       replicaTasks.addForReplicas(kept, kept.completeCopy());
     } else {
-      long start = range.segment().start();
-      replicaTasks.addForReplicas(
-          range,
-          new CompleteCopy(
-              range.id(), start, start, range.placement().replicas(), range.reviving()));
-    }
-  }
-
-  private Result<Done> finishReplicaTask(TopicCommand.FinishReplicaTask finish) {
-    if (replicaTasks.finish(finish.replica(), finish.task())
-        && finish.task() instanceof CompleteCopy completeCopy
-        && finish.copyEnd() > completeCopy.end()) {
-      noteOrphans(completeCopy, finish.replica(), finish.copyEnd());
-    }
-    return APPLIED;
-  }
-
-  /** A dropped follower has no committed record that a majority of the last placement lacked. */
-  private void noteOrphans(CompleteCopy completeCopy, DiskId holder, long copyEnd) {
-    SegmentId id = completeCopy.id();
-    SealedSegment sealed = sealed(id);
-    List<DiskId> placed =
-        sealed == null ? completeCopy.replicas() : sealed.segment().placement().replicas();
-    if (placed.contains(holder) || completeCopy.revived()) {
-      TopicName topic = requireNonNull(find(id.topic())).name();
-      List<DiskId> peers = placed.stream().filter(disk -> !disk.equals(holder)).toList();
-      orphans.add(
-          new OrphanedTail(
-              topic, id, completeCopy.end(), copyEnd, holder, peers, completeCopy.revived()));
-    } else {
-      deleteCopyUnlessRetained(holder, id);
-    }
-  }
-
-  private void dropOrphans(OrphanedTail tail) {
-    if (orphans.remove(tail)) {
-      deleteCopyUnlessRetained(tail.holder(), tail.segment());
-    }
-  }
-
-  /** The tail of a segment that is still retained is deleted when that segment expires. */
-  private void deleteCopyUnlessRetained(DiskId holder, SegmentId id) {
-    if (sealed(id) == null) {
-      replicaTasks.add(holder, new DeleteCopy(id, 0));
+      range.replicas().stream()
+          .filter(replica -> !tails.isHeldBy(replica, range.id()))
+          .forEach(replica -> replicaTasks.add(replica, new DeleteCopy(range.id(), 0)));
     }
   }
 
   private Result<Done> forgetDisk(DiskId disk) {
-
-    orphans.all().stream().filter(tail -> tail.holder().equals(disk)).forEach(orphans::remove);
     replicaTasks.forget(disk);
     return APPLIED;
   }
@@ -391,16 +366,20 @@ public final class TopicStateMachine {
       return STALE_COMMAND;
     }
     List<SealedSegment> gone = topic.expire(expire.segments(), expire.floor());
-    long lowestKept =
-        orphans
-            .of(topic.id())
-            .mapToLong(tail -> tail.segment().number())
-            .reduce(topic.lowestNumber(), Math::min);
-
+    long lowest = topic.lowestNumber();
+    Map<DiskId, Long> lowestKept = new HashMap<>();
     for (SealedSegment old : gone) {
-      old.replicas().stream()
-          .filter(replica -> !orphans.isHeldBy(replica, old.id()))
-          .forEach(replica -> replicaTasks.deleteExpired(replica, old.id(), lowestKept));
+      for (DiskId replica : old.replicas()) {
+        if (tails.isHeldBy(replica, old.id())) {
+          replicaTasks.cancel(replica, old.id());
+        } else {
+          replicaTasks.deleteExpired(
+              replica,
+              old.id(),
+              lowestKept.computeIfAbsent(
+                  replica, disk -> Math.min(lowest, tails.lowestNumber(disk, topic.id()))));
+        }
+      }
     }
     return APPLIED;
   }
@@ -439,7 +418,7 @@ public final class TopicStateMachine {
     side.layoutVersion = layoutVersion;
     side.deletions = deletions;
     all().stream().filter(topic -> chosen.test(topic.name())).forEach(side::add);
-    orphans.all().stream().filter(tail -> chosen.test(tail.topic())).forEach(side.orphans::add);
+    tails.all().filter(tail -> side.find(tail.segment().topic()) != null).forEach(side.tails::put);
     for (DiskId replica : replicaTasks.replicasWithTasks()) {
       replicaTasks.tasksOf(replica).stream()
           .filter(
@@ -456,7 +435,7 @@ public final class TopicStateMachine {
     out.accept(new TopicSnapshotItem.Counters(layoutVersion, deletions));
     byName.values().forEach(topic -> topic.save(out));
     replicaTasks.save(out);
-    orphans.all().forEach(tail -> out.accept(new TopicSnapshotItem.Orphaned(tail)));
+    tails.all().forEach(tail -> out.accept(new TopicSnapshotItem.Tail(tail)));
   }
 
   /** Restores, in order, the items that {@link #save} wrote. */
@@ -473,7 +452,7 @@ public final class TopicStateMachine {
           requireNonNull(byName.get(topic)).sealedSegments().restorePage(page);
       case TopicSnapshotItem.RecentlySealed(TopicName topic, Bytes page) ->
           requireNonNull(byName.get(topic)).sealedSegments().restoreRecent(page);
-      case TopicSnapshotItem.Orphaned orphaned -> orphans.add(orphaned.tail());
+      case TopicSnapshotItem.Tail(PossibleTail tail) -> tails.put(tail);
       case TopicSnapshotItem.PendingTask pendingTask ->
           replicaTasks.add(pendingTask.replica(), pendingTask.task());
     }

@@ -130,8 +130,7 @@ class SealedSegmentIndexTest {
             random.nextInt(1 << 30),
             time + random.nextInt(20),
             SealedSegment.UNDATED,
-            placement.replicas(),
-            random.nextInt(10) == 0));
+            placement.replicas()));
     index.add(model.getLast());
   }
 

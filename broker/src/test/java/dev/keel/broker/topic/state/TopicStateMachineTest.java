@@ -1,6 +1,5 @@
 package dev.keel.broker.topic.state;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.broker.limits.MetadataSettings;
@@ -78,14 +77,12 @@ class TopicStateMachineTest {
   @Test
   void anOrphanedTailIsInTheSnapshot() {
     rollFirstAt(5);
-    apply(
-        new TopicCommand.FinishReplicaTask(
-            PLACEMENT.writer(), requireNonNull(topics.sealed(first.getFirst())).completeCopy(), 7));
+    apply(new TopicCommand.JudgeTails(PLACEMENT.writer(), List.of(), Map.of(first.getFirst(), 7L)));
     TopicStateMachine restored = new TopicStateMachine(MetadataSettings.TINY);
 
     topics.save(restored::restore);
 
-    assertThat(restored.orphans().all()).hasSize(1).isEqualTo(topics.orphans().all());
+    assertThat(restored.orphanedTails()).hasSize(1).isEqualTo(topics.orphanedTails());
   }
 
   @Test
@@ -96,7 +93,13 @@ class TopicStateMachineTest {
     apply(begin(second, split));
     apply(
         new TopicCommand.FinishSeal(
-            ARRIVALS, second, List.of(CopySummary.EMPTY), split, List.of(PLACEMENT, PLACEMENT), 0));
+            ARRIVALS,
+            second,
+            List.of(CopySummary.EMPTY),
+            split,
+            List.of(PLACEMENT, PLACEMENT),
+            0,
+            List.of()));
 
     assertStale(new TopicCommand.Expire(ID, BRIEF, first, StepFunction.flat(5), 1));
 
@@ -112,7 +115,7 @@ class TopicStateMachineTest {
       apply(begin(ending, ROLL));
       apply(
           new TopicCommand.FinishSeal(
-              ARRIVALS, ending, List.of(summary), ROLL, List.of(PLACEMENT), 0));
+              ARRIVALS, ending, List.of(summary), ROLL, List.of(PLACEMENT), 0, List.of()));
     }
 
     assertThat(active().notBeforeMillis()).isEqualTo(2000);
@@ -143,7 +146,8 @@ class TopicStateMachineTest {
         List.of(new CopySummary(end, 100, 0, Map.of())),
         ROLL,
         List.of(PLACEMENT),
-        0);
+        0,
+        List.of(new PossibleTail(first.getFirst(), PLACEMENT.writer(), end, List.of())));
   }
 
   private void apply(TopicCommand command) {

@@ -1,5 +1,6 @@
 package dev.keel.lab.cluster.simulation;
 
+import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.lab.checker.History;
 import dev.keel.lab.checker.Verdict;
 import dev.keel.lab.checker.recording.HistoryRecorder;
@@ -14,6 +15,7 @@ import dev.keel.lab.cluster.traffic.HostClients;
 import dev.keel.lab.cluster.traffic.RandomChoices;
 import dev.keel.lab.cluster.traffic.Traffic;
 import dev.keel.protocol.access.AccessSecret;
+import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.simulator.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -134,6 +136,7 @@ public final class Simulation {
     SnapshotCase.count(cluster.brokers().getFirst(), runLog);
     traffic.handlerCases().forEach((reached, times) -> runLog.count("handlers", reached, times));
     accessTokens.check();
+    checkNoTailIsListed(cluster);
     runLog.note("comparing the copies");
     scenario.mix().topics().keySet().forEach(new ReplicaComparison(cluster, runLog)::inspect);
     cluster
@@ -145,6 +148,14 @@ public final class Simulation {
   private void awaitRepairs(SimCluster cluster) {
     runLog.note("waiting until every replica is whole");
     cluster.awaitStatus(status -> status.isServing() && status.underReplicated() == 0);
+  }
+
+  /** No acknowledged record has been sealed out, so any tail that is listed is a false alarm. */
+  private static void checkNoTailIsListed(SimCluster cluster) {
+    List<OrphanedTail> tails = cluster.awaitStatus(ClusterStatus::isServing).orphanedTails();
+    if (!tails.isEmpty()) {
+      throw new AssertionError("The status lists false orphaned tails: " + tails);
+    }
   }
 
   private void await(String what, BooleanSupplier condition) {

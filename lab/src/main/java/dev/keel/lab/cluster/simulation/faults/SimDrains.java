@@ -3,16 +3,8 @@ package dev.keel.lab.cluster.simulation.faults;
 import dev.keel.client.DrainProgress;
 import dev.keel.client.DrainProgress.State;
 import dev.keel.client.internal.admin.BrokerDrains;
-import dev.keel.client.internal.admin.ClusterAdmin;
-import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.lab.cluster.harness.SimBroker;
-import dev.keel.protocol.cluster.Broker;
-import dev.keel.protocol.cluster.BrokerId;
-import dev.keel.protocol.cluster.ClusterMap;
-import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.topic.OrphanedTail;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -22,8 +14,8 @@ import java.util.function.Supplier;
  * An operator who drains one broker at a time, among the other faults, and then cancels the drain
  * or removes the broker. A run does not end until that is done.
  *
- * <p>Once the faults are over, the operator also discards the broker's reported orphaned tails,
- * which a drain waits for, and accepts that it was dropped as lost before the drain ended.
+ * <p>Once the faults are over, the operator accepts that the broker was dropped as lost before the
+ * drain ended.
  */
 final class SimDrains {
   private static final Duration RETRY_DELAY = Duration.ofMillis(300);
@@ -31,7 +23,6 @@ final class SimDrains {
   private final FaultContext context;
   private final SimDiskFaults disks;
   private final SimNetworkFaults network;
-  private final ClusterAdmin admin;
   private final BrokerDrains drains;
   private final UnreachableTime unreachableTime;
   private Duration begunAt = Duration.ZERO;
@@ -43,8 +34,7 @@ final class SimDrains {
     this.context = context;
     this.disks = disks;
     this.network = network;
-    this.admin = context.cluster().admin();
-    this.drains = admin.drains();
+    this.drains = context.cluster().admin().drains();
     this.unreachableTime = new UnreachableTime(context, network);
   }
 
@@ -72,9 +62,9 @@ final class SimDrains {
           any -> context.world().after(context.random().millis(10, 5_000), () -> cancel(victim)));
     } else {
       repeat(
-          () -> describeIfRefused(victim, drain(name)).thenCompose(this::discardOrphansIfWaiting),
+          () -> describeIfRefused(victim, drain(name)),
           progress -> progress.state() == State.DRAINED || wasDroppedAsLost(victim, progress),
-          progress -> removeOnceHealed(victim, progress));
+          progress -> removeOnceHealed(victim));
     }
   }
 
@@ -91,7 +81,7 @@ final class SimDrains {
           if (progress.state() == State.SERVING) {
             end(DrainEnd.CANCELLED);
           } else {
-            removeOnceHealed(victim, progress);
+            removeOnceHealed(victim);
           }
         });
   }
@@ -118,56 +108,16 @@ final class SimDrains {
         && unreachableTime.wasUnreachableSince(victim, begunAt.minus(half));
   }
 
-  /** Only then can a tail have been acknowledged. A drain that waits for any other is stuck. */
-  private static boolean isRevivedOrLacksAPeer(OrphanedTail tail, ClusterMap map) {
-    return tail.revived()
-        || tail.peers().stream()
-            .anyMatch(peer -> map.broker(peer).isEmpty() || map.lost().contains(peer));
+  private void removeOnceHealed(SimBroker victim) {
+    context.when(() -> !network.isPartitioned(), () -> remove(victim));
   }
 
-  private CompletableFuture<DrainProgress> discardOrphansIfWaiting(DrainProgress progress) {
-    if (progress.segments() == 0 || !context.activeFaults().areOver()) {
-      return CompletableFuture.completedFuture(progress);
-    }
-    return admin
-        .clusterStatus()
-        .thenCompose(status -> discardOrphans(progress.broker(), status))
-        .thenApply(discarded -> progress);
-  }
-
-  private CompletableFuture<Void> discardOrphans(String name, ClusterStatus status) {
-    DiskId disk =
-        status.view().map().brokerNamed(new BrokerId(name)).map(Broker::disk).orElse(null);
-    List<OrphanedTail> held =
-        status.orphanedTails().stream()
-            .filter(tail -> tail.holder().equals(disk))
-            .filter(tail -> isRevivedOrLacksAPeer(tail, status.view().map()))
-            .toList();
-    held.forEach(tail -> context.runLog().note("discard the orphaned tail " + tail.name()));
-    return CompletableFuture.allOf(
-        held.stream().map(admin::discardOrphans).toArray(CompletableFuture<?>[]::new));
-  }
-
-  private void removeOnceHealed(SimBroker victim, DrainProgress last) {
-    context.when(
-        () -> !network.isPartitioned(), () -> remove(victim, last.state() == State.DRAINED));
-  }
-
-  /** A broker that was called drained has no tail to discard, so a removal that waits is stuck. */
-  private void remove(SimBroker victim, boolean drained) {
+  private void remove(SimBroker victim) {
     removing = true;
     String name = victim.toString();
     context.runLog().note("remove " + name);
     repeat(
-        () ->
-            drains
-                .remove(name)
-                .exceptionallyCompose(offTheRoster -> drains.describe(name))
-                .thenCompose(
-                    progress ->
-                        drained
-                            ? CompletableFuture.completedFuture(progress)
-                            : discardOrphansIfWaiting(progress)),
+        () -> drains.remove(name).exceptionallyCompose(offTheRoster -> drains.describe(name)),
         progress -> progress.state() == State.ABSENT,
         any -> disks.retire(victim, () -> end(DrainEnd.REMOVED)));
   }

@@ -151,7 +151,7 @@ class KeelProtocolAccessTest {
     DiskId noDisk = new DiskId(0);
     var query = new SearchQuery("", SortKey.FIRST, 1);
     var cursor = new DecodedCursor(Map.of(), null);
-    var tail = new OrphanedTail(TOPIC, segment.id(), 0, 1, noDisk, List.of(), false);
+    var tail = new OrphanedTail(TOPIC, segment.id(), 0, 1, noDisk, false);
     var policy = new AccessPolicy("new", List.of(AccessRule.cluster(ADMIN)), 0);
     RecordPacker packer = new RecordPacker(0);
     packer.add(NewRecord.of("a", "a1"));

@@ -96,8 +96,7 @@ class FlushingRulesTest {
     slowDown(stranger);
 
     assertWaitsForTheFlush(
-        peer.send(
-            stranger, new CompleteCopy(segment.id(), 0, 1, segment.placement().replicas(), false)));
+        peer.send(stranger, new CompleteCopy(segment.id(), 0, 1, segment.placement().replicas())));
   }
 
   private static void slowDown(SimBroker broker) {

@@ -40,7 +40,7 @@ class BackfillTest {
   private final List<DiskId> disks =
       cluster.await(cluster.admin().view()).map().roster().stream().map(Broker::disk).toList();
   private final SegmentId segment = new SegmentId(new TopicId(1), 1);
-  private final CompleteCopy completeCopy = new CompleteCopy(segment, 0, BATCHES, disks, false);
+  private final CompleteCopy completeCopy = new CompleteCopy(segment, 0, BATCHES, disks);
 
   @Test
   void aFillerKeepsToItsPaceHoweverManySourcesItHas() {
@@ -53,7 +53,7 @@ class BackfillTest {
   @Test
   void aSourceKeepsToItsPaceHoweverManyCopyFromIt() {
     store(brokers.get(0));
-    var fromOne = new CompleteCopy(segment, 0, BATCHES, List.of(diskOf(brokers.get(0))), false);
+    var fromOne = new CompleteCopy(segment, 0, BATCHES, List.of(diskOf(brokers.get(0))));
 
     assertThat(timeOf(fromOne, brokers.subList(1, 3))).isGreaterThan(ONE_COPY.multipliedBy(2));
   }
@@ -67,7 +67,7 @@ class BackfillTest {
           new Replicate.Append(
               tiny, 0, List.of(new Batch(0, 1, 0, new ProducerId(1), 0, Bytes.utf8("a"))));
       cluster.await(probe.send(brokers.get(0), new Replicate(List.of(append))));
-      completeCopies.add(new CompleteCopy(tiny, 0, 1, List.of(diskOf(brokers.get(0))), false));
+      completeCopies.add(new CompleteCopy(tiny, 0, 1, List.of(diskOf(brokers.get(0)))));
     }
     Duration began = cluster.world().now();
 

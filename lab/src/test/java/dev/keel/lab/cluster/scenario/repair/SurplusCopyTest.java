@@ -9,7 +9,6 @@ import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
-import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.Frame;
@@ -97,7 +96,7 @@ class SurplusCopyTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void aCopyWithATailIsKeptEvenAfterDays(int acknowledged) {
+  void anUnacknowledgedTailIsDiscardedEvenAfterDays(int acknowledged) {
     cluster.readValues(TOPIC, Start.EARLIEST);
     if (acknowledged == 1) {
       publishToAll("a1");
@@ -116,7 +115,7 @@ class SurplusCopyTest {
     writer.start();
     cluster.runFor(AN_AUDIT);
 
-    assertThat(holds(writer, segment, acknowledged)).isTrue();
+    assertThat(holds(writer, segment, acknowledged)).isFalse();
   }
 
   @Test
@@ -163,7 +162,7 @@ class SurplusCopyTest {
             sent -> {
               if (Frame.CODEC.decode(sent.frame()) instanceof Frame.Call call
                   && call.request() instanceof FindNeededCopies find
-                  && find.ends().containsKey(only.id())
+                  && find.copies().contains(only.id())
                   && only.placement().followers().getFirst().equals(find.holder())
                   && replicas.getFirst().machine().isRunning()) {
                 replicas.forEach(broker -> broker.machine().cutPower());
@@ -207,48 +206,6 @@ class SurplusCopyTest {
     cluster.runFor(AN_AUDIT);
 
     assertThat(holders(segment)).isEqualTo(cluster.othersThan(writer));
-  }
-
-  @Test
-  void aTailIsKeptThoughAnotherRangesRecordsHaveExpired() {
-    String topic = "departures";
-    var ranges =
-        cluster
-            .createTopic(
-                topic,
-                TopicSettings.DEFAULT
-                    .withMinRanges(2)
-                    .withRetention(Duration.ofDays(1).toMillis(), 0))
-            .ranges();
-    Segment quiet =
-        ranges.stream()
-            .filter(range -> range.keys().contains(KeyRange.hash(Bytes.utf8("a"))))
-            .findFirst()
-            .orElseThrow();
-    String busy =
-        IntStream.range(0, 26)
-            .mapToObj(i -> Character.toString('b' + i))
-            .filter(key -> !quiet.keys().contains(KeyRange.hash(Bytes.utf8(key))))
-            .findFirst()
-            .orElseThrow();
-    SimBroker holder = cluster.withDisk(quiet.placement().writer());
-    cluster.publish(topic, busy + 1, busy + 2);
-    cluster.readValues(topic, Start.EARLIEST);
-    cluster.isolate(holder);
-    var unused = probe.produce(quiet, 0, 1, "a1");
-    cluster.runFor(Duration.ofMillis(100));
-    holder.machine().cutPower();
-    cluster.world().heal();
-    lose(holder);
-    cluster.await(cluster.admin().split(topic, Bytes.utf8("a")));
-    cluster.await(cluster.admin().split(topic, Bytes.utf8(busy)));
-    letDaysPass();
-    assertThat(cluster.readValues(topic, Start.EARLIEST)).isEmpty();
-
-    holder.start();
-    cluster.runFor(AN_AUDIT);
-
-    assertThat(holds(holder, quiet, 0)).isTrue();
   }
 
   private void publishToAll(String value) {

@@ -79,7 +79,7 @@ class FencingRulesTest {
   void aWriterThatHasAnsweredAFenceTakesNoMore() {
     cluster.publish("arrivals", "a1");
 
-    assertThat(cluster.await(peer.send(writer, new Fence(segment))).end()).isOne();
+    assertThat(cluster.await(peer.send(writer, new Fence(segment))).copy().end()).isOne();
 
     assertThat(cluster.awaitFailure(peer.produce(segment, 0, 1, "a2")).code())
         .isEqualTo(ErrorCode.MOVED);

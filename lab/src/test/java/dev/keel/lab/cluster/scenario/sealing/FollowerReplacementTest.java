@@ -227,7 +227,9 @@ class FollowerReplacementTest {
       RawClient probe = RawClient.posingAsBroker(cluster);
       assertThat(active.placement().replicas())
           .hasSize(3)
-          .map(disk -> cluster.await(probe.send(cluster.withDisk(disk), new Fence(active))).end())
+          .map(
+              disk ->
+                  cluster.await(probe.send(cluster.withDisk(disk), new Fence(active))).copy().end())
           .satisfies(ends -> assertThat(Set.copyOf(ends)).hasSize(1));
     }
   }

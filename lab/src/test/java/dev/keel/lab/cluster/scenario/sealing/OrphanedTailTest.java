@@ -20,7 +20,7 @@ import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.ClusterRequest.GetWatermarks;
 import dev.keel.protocol.wire.DataRequest.CheckWatermarks;
-import dev.keel.protocol.wire.DataRequest.CompleteCopy;
+import dev.keel.protocol.wire.DataRequest.MeasureCopies;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.simulator.Drive;
@@ -75,7 +75,6 @@ class OrphanedTailTest {
             tail.from(),
             tail.to(),
             tail.holder(),
-            tail.peers(),
             tail.revived());
 
     assertThat(cluster.awaitFailure(cluster.admin().readOrphans(forged, tail.from())).code())
@@ -106,6 +105,49 @@ class OrphanedTailTest {
     assertWriterDeletesItsCopy();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void evenIfItPassesThemWhileTheirHolderIsAwayForDays(boolean sealedEmpty) {
+    if (!sealedEmpty) {
+      cluster.publish("arrivals", "a1");
+    }
+    sealWithoutTheWriter("a2");
+    cluster.addBroker();
+    cluster.await(cluster.admin().alterTopic("arrivals", OrphanedTailTest::withShortRetention));
+    cluster.awaitStatus(
+        status -> status.view().map().broker(segment.placement().writer()).isEmpty());
+    for (int day = 0; day < 3; day++) {
+      cluster.brokers().forEach(broker -> broker.machine().clock().jump(Duration.ofDays(1)));
+      cluster.runFor(WHILE);
+    }
+    assertThat(cluster.describe("arrivals").sealedSegments()).isZero();
+
+    writer.start();
+    cluster.runFor(Duration.ofSeconds(30));
+
+    OrphanedTail tail = status().orphanedTails().getFirst();
+    assertThat(export(tail)).containsExactly("a2");
+    cluster.await(cluster.admin().discardOrphans(tail));
+    assertWriterDeletesItsCopy();
+  }
+
+  @Test
+  void theyAreReportedThoughTheRolledBackDiskIsWipedBeforeItIsCaught() {
+    sealWithoutTheWriter("a2");
+    cluster.runFor(WHILE);
+    cluster.addBroker();
+    cluster.awaitStatus(
+        status -> status.view().map().serving().size() == 3 && status.underReplicated() == 0);
+    follower.machine().wipe();
+    follower.start();
+
+    writer.start();
+
+    OrphanedTail tail =
+        cluster.awaitStatus(status -> !status.orphanedTails().isEmpty()).orphanedTails().getFirst();
+    assertThat(export(tail)).containsExactly("a2");
+  }
+
   @Test
   void aDrainOfTheirHolderWaitsUntilTheyAreDiscarded() {
     OrphanedTail tail = sealOutByRollback("a2");
@@ -127,7 +169,7 @@ class OrphanedTailTest {
 
   /** The first request finds the tail, and the second begins its audit. */
   @ParameterizedTest
-  @ValueSource(classes = {CompleteCopy.class, GetWatermarks.class})
+  @ValueSource(classes = {MeasureCopies.class, GetWatermarks.class})
   void norDoesTheirHolderLeaveBeforeItsTailHasBeenAudited(Class<?> delayed) {
     sealWithoutTheWriter("a2");
     cluster
@@ -225,6 +267,36 @@ class OrphanedTailTest {
 
     assertThat(status().orphanedTails()).isEmpty();
     assertWriterDeletesItsCopy();
+  }
+
+  /** The seal's witnesses may have restarted, before or after, and their word outlives them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIfAPeerIsLostBeforeTheAudit(boolean peerHasRestarted) {
+    cluster.publish("arrivals", "a1");
+    cluster.runFor(WHILE);
+    cluster.world().cut(writer.machine(), follower.machine());
+    cluster.world().cut(writer.machine(), bystander.machine());
+    var unacknowledged = peer.produce(segment, 0, 1, "a2");
+    cluster.runFor(Duration.ofMillis(100));
+    assertThat(unacknowledged).isNotDone();
+    writer.machine().kill();
+    if (peerHasRestarted) {
+      follower.restart();
+    }
+    cluster.world().heal();
+    cluster.publish("arrivals", "a3");
+    follower.machine().wipe();
+    follower.start();
+    cluster.runFor(WHILE);
+
+    writer.start();
+    var tail = new ReadCopy(segment.id(), 1, 2, 1 << 20, true);
+    cluster.awaitAnswer(() -> peer.sendAfresh(writer, tail), any -> true);
+    cluster.awaitStatus(status -> status.isServing() && status.underReplicated() == 0);
+    cluster.runFor(WHILE);
+
+    assertThat(status().orphanedTails()).isEmpty();
   }
 
   @Test

@@ -36,6 +36,7 @@ import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -98,7 +99,7 @@ class VnodeSplitTest {
     var revoke = new VnodeRequest.RevokePermits(parent, List.of(readers), Ring.hashOf(TOPIC));
     var damage =
         new VnodeRequest.ReportDamage(
-            parent, segment.placement().writer(), List.of(segment.id()), Long.MAX_VALUE);
+            parent, segment.placement().writer(), Map.of(segment.id(), 0L), Long.MAX_VALUE);
     cluster.await(probe.send(leaderOfParent(), revoke));
 
     split();

@@ -1,0 +1,20 @@
+package dev.keel.broker.topic.seal;
+
+import dev.keel.broker.topic.state.PossibleTail;
+import dev.keel.protocol.cluster.BootHistory;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.segment.CopySummary;
+import dev.keel.protocol.segment.Segment;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Where a seal has found that a segment ends, and the copies that may reach further. */
+record SegmentEnd(CopySummary summary, List<PossibleTail> tails) {
+  static SegmentEnd of(
+      Segment segment, CopySummary summary, Stream<DiskId> unheard, List<BootHistory> witnesses) {
+    long end = Math.max(segment.start(), summary.end());
+    return new SegmentEnd(
+        summary,
+        unheard.map(disk -> new PossibleTail(segment.id(), disk, end, witnesses)).toList());
+  }
+}

@@ -1,0 +1,11 @@
+# 21. One lost disk left false orphaned tails that needed an operator
+
+**Showed:** `cluster status --wait` failed for good, over records that were in the topic already.
+
+**Cause:** The audit had to ask both other replicas, and a lost disk proves nothing.
+
+**Fix:** A replica's answer to a fence names its last boots, and the seal records them. The audit needs only those and the holder's watermarks.
+
+**Test:** `OrphanedTailTest.norIfAPeerIsLostBeforeTheAudit`, with `theyAreReportedThoughTheRolledBackDiskIsWipedBeforeItIsCaught` for the other side.
+
+**Cost:** that of [20](20-dismissed-tail-returns.md). For a tail with a lost witness, the audit asks every broker once.
