@@ -117,6 +117,11 @@ final class ProducerDeduplicator {
 
   /** Stored records reach every reader, so each is validated. Returns the key hashes. */
   private long[] validate(Produce request, Bytes packed) {
+    if (request.records().length() > packed.length()) {
+      // Reads and flow control count the plain length, and zstd passes over any padding.
+      throw KeelException.refused(
+          ErrorCode.BAD_REQUEST, "The batch is longer compressed than plain: send it plain.");
+    }
     long[] sequences = request.sequences();
     require(
         sequences.length == 1 || (sequences.length > 1 && packed.length() <= Produce.MAX_BYTES));
