@@ -8,7 +8,8 @@ import dev.keel.protocol.Tag;
  *
  * <p>A component may be a boolean, int, long, String, enum, {@link Bytes}, {@code long[]}, List,
  * Map, SequencedMap, record or sealed interface, and may be {@code @Nullable}. A record whose only
- * component is named {@code value} is, as a component or element, written as that value.
+ * component is named {@code value} is, as a component or element, written as that value. A map's
+ * key must be {@link Comparable}, or keys with one hash code take quadratic time to decode.
  *
  * <p>Components are numbered by position, and constants and the variants of a sealed interface by
  * their {@link Tag}. So anything may be renamed, and a component may be added at the end. An old
@@ -63,7 +64,7 @@ public final class Codec<T> {
     return decode(new WireInput(bytes));
   }
 
-  /** The same, within the input's limit on memory. */
+  /** The same, within the input's limit on memory, under which short slices are copied. */
   public T decode(WireInput in) {
     return type.cast(shape.readFields(in));
   }

@@ -33,7 +33,7 @@ enum ScalarShape implements Shape {
       case SINT32 -> in.readInt();
       case SINT64 -> in.readLong();
       case STRING -> text(in.bytes());
-      case BYTES -> in.bytes();
+      case BYTES -> in.bytesToKeep();
       case PACKED_SINT64 -> readLongs(in);
     };
   }

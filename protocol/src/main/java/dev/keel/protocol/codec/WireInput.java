@@ -9,6 +9,9 @@ public final class WireInput {
    */
   static final int ELEMENT_HEAP_BYTES = 64;
 
+  /** For the lists in one message of a client, which would otherwise take seconds to decode. */
+  public static final long MAX_CLIENT_HEAP_BYTES = 16 << 20;
+
   private final byte[] array;
   private int position;
   private int limit;
@@ -17,7 +20,7 @@ public final class WireInput {
   private final long maxHeapBytes;
   private long heapBytes;
 
-  WireInput(Bytes bytes) {
+  public WireInput(Bytes bytes) {
     this(bytes, Long.MAX_VALUE);
   }
 
@@ -27,6 +30,11 @@ public final class WireInput {
     this.array = bytes.array();
     this.position = bytes.offset();
     this.limit = bytes.offset() + bytes.length();
+  }
+
+  /** What is decoded from these bytes takes bounded memory, however long it is kept. */
+  public static WireInput fromClient(Bytes bytes) {
+    return new WireInput(bytes, MAX_CLIENT_HEAP_BYTES);
   }
 
   /** About how much the lists and arrays that were decoded take. */
@@ -81,6 +89,17 @@ public final class WireInput {
     int length = length();
     position += length;
     return Bytes.wrap(array, position - length, length);
+  }
+
+  /**
+   * The same, to be kept. A slice holds on to its whole array, so under a limit on memory one that
+   * is less than half of the array is copied.
+   */
+  Bytes bytesToKeep() {
+    Bytes slice = bytes();
+    return maxHeapBytes < Long.MAX_VALUE && slice.length() < array.length / 2
+        ? Bytes.wrap(slice.toArray())
+        : slice;
   }
 
   /** Confines reading to the inside of this field, until the result is passed to {@link #leave}. */

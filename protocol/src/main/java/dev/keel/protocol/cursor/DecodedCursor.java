@@ -9,6 +9,7 @@ import dev.keel.common.KeelException;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.codec.MalformedException;
+import dev.keel.protocol.codec.WireInput;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberId;
@@ -76,7 +77,8 @@ public record DecodedCursor(
   public static DecodedCursor parse(String text) {
     try {
       Bytes bytes = Bytes.wrap(Base64.getUrlDecoder().decode(text));
-      DecodedCursor cursor = CODEC.decode(bytes.slice(1, bytes.length() - 1 - Integer.BYTES));
+      DecodedCursor cursor =
+          CODEC.decode(WireInput.fromClient(bytes.slice(1, bytes.length() - 1 - Integer.BYTES)));
       if (cursor.toString().equals(text)) { // This checks the version and the checksum too.
         return cursor;
       }

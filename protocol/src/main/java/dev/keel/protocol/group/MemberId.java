@@ -11,7 +11,7 @@ import java.util.HexFormat;
  * harmless; the generation makes sure that a late copy of a join can never bring back a member that
  * has left.
  */
-public record MemberId(Generation joined, long nonce) {
+public record MemberId(Generation joined, long nonce) implements Comparable<MemberId> {
   public MemberId {
     requireNonNull(joined);
   }
@@ -30,5 +30,11 @@ public record MemberId(Generation joined, long nonce) {
   @Override
   public String toString() {
     return joined.value() + "-" + HexFormat.of().toHexDigits(nonce);
+  }
+
+  @Override
+  public int compareTo(MemberId other) {
+    int byGeneration = Long.compare(joined.value(), other.joined.value());
+    return byGeneration != 0 ? byGeneration : Long.compare(nonce, other.nonce);
   }
 }

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import org.jspecify.annotations.Nullable;
 
 /** Identifies one member of one group. */
-public record MemberRef(GroupName group, MemberId member) {
+public record MemberRef(GroupName group, MemberId member) implements Comparable<MemberRef> {
   public MemberRef {
     requireNonNull(group);
     requireNonNull(member);
@@ -24,5 +24,11 @@ public record MemberRef(GroupName group, MemberId member) {
   @Override
   public int hashCode() {
     return 31 * group.value().hashCode() + Long.hashCode(member.nonce());
+  }
+
+  @Override
+  public int compareTo(MemberRef other) {
+    int byGroup = group.compareTo(other.group);
+    return byGroup != 0 ? byGroup : member.compareTo(other.member);
   }
 }

@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
  * Identifies a producer, so that a record that it sends twice is stored once. Ids made from a name
  * are negative.
  */
-public record ProducerId(long value) {
+public record ProducerId(long value) implements Comparable<ProducerId> {
   /** The identity of every producer that goes by this name. */
   public static ProducerId named(String name) {
     return new ProducerId(Hashing.xxh3_64().hashBytesToLong(name.getBytes(UTF_8)) | Long.MIN_VALUE);
@@ -22,5 +22,10 @@ public record ProducerId(long value) {
 
   public boolean isNamed() {
     return value < 0;
+  }
+
+  @Override
+  public int compareTo(ProducerId other) {
+    return Long.compare(value, other.value);
   }
 }

@@ -8,4 +8,13 @@ import dev.keel.common.Bytes;
  *
  * @param hmac over the topic's name, the segment's id and its end
  */
-public record SegmentSignature(TopicName topic, Bytes hmac) {}
+public record SegmentSignature(TopicName topic, Bytes hmac) {
+  private static final int MAX_HMAC_BYTES = 64;
+
+  /** A stream keeps its signature, and nobody checks one where there are no access tokens. */
+  public SegmentSignature {
+    if (hmac.length() > MAX_HMAC_BYTES) {
+      throw new IllegalArgumentException("Not a signature: " + hmac + ".");
+    }
+  }
+}

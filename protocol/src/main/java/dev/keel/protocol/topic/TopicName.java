@@ -1,7 +1,7 @@
 package dev.keel.protocol.topic;
 
 /** A topic's name, which also decides its vnode. */
-public record TopicName(String value) {
+public record TopicName(String value) implements Comparable<TopicName> {
   public TopicName {
     NameRules.require("topic", value);
   }
@@ -9,5 +9,10 @@ public record TopicName(String value) {
   @Override
   public String toString() {
     return value;
+  }
+
+  @Override
+  public int compareTo(TopicName other) {
+    return value.compareTo(other.value);
   }
 }
