@@ -17,6 +17,7 @@ import dev.keel.protocol.cluster.BrokerCondition;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.wire.RequestTimeouts;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.Host;
@@ -28,6 +29,7 @@ import dev.keel.storage.Storage;
 import dev.keel.storage.format.DamageException;
 import dev.keel.storage.space.DiskFullRetries;
 import dev.keel.storage.space.ReservedDisk;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -42,6 +44,9 @@ public final class BrokerNode {
           "This broker has found no cluster yet: run 'keel cluster init' if there is none, or else check --seeds and that most brokers are up.");
   private static final Failure STOPPING =
       Failure.refused(ErrorCode.UNAVAILABLE, "This broker is stopping: try the others.");
+
+  /** A turn lasts milliseconds, and by now every call that waited for this one has timed out. */
+  private static final Duration STUCK_AFTER = RequestTimeouts.CALL;
 
   /** A value confined to one loop, and created on that loop at first use. */
   private static final class LoopLocal<T> {
@@ -217,6 +222,10 @@ public final class BrokerNode {
    * other broker, so probing a cluster costs one request for each broker. Any thread may ask.
    */
   public Optional<Failure> whyNotReady() {
+    if (controlLoop.busyFor().compareTo(STUCK_AFTER) > 0
+        || dataLoop.busyFor().compareTo(STUCK_AFTER) > 0) {
+      return Optional.of(Failure.STUCK);
+    }
     if (stopping) {
       return Optional.of(STOPPING);
     }

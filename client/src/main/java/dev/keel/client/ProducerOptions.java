@@ -21,6 +21,8 @@ public record ProducerOptions(
   /** Brokers remember a producer for a day, which must be far longer than it retries. */
   private static final Duration LONGEST_TIMEOUT = Duration.ofHours(1);
 
+  private static final int MAX_NAME_LENGTH = 1000;
+
   public static final ProducerOptions DEFAULT =
       new ProducerOptions(Duration.ofMinutes(1), 64 << 20, null, 0);
 
@@ -28,6 +30,10 @@ public record ProducerOptions(
     if (!timeout.isPositive() || timeout.compareTo(LONGEST_TIMEOUT) > 0 || bufferBytes < 1) {
       throw KeelException.refused(
           ErrorCode.BAD_REQUEST, "A producer needs a buffer, and a timeout of up to an hour.");
+    }
+    if (name != null && name.length() > MAX_NAME_LENGTH) {
+      throw KeelException.refused(
+          ErrorCode.BAD_REQUEST, "A producer's name may have up to 1,000 characters.");
     }
     if (firstSequence < 0 || firstSequence > Long.MAX_VALUE / 2) {
       throw KeelException.refused(

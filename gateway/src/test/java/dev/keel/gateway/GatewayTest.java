@@ -145,6 +145,15 @@ class GatewayTest {
   }
 
   @Test
+  void aBrokerIsLiveUnlessItIsStuck() throws IOException {
+    whyNotReady = Optional.of(Failure.MINORITY);
+    assertThat(ask("GET /health/live", "").status()).isEqualTo(200);
+
+    whyNotReady = Optional.of(Failure.STUCK);
+    assertThat(ask("GET /health/live", "").problem()).isEqualTo("503 UNAVAILABLE refused");
+  }
+
+  @Test
   void aPortIsRefusedWhileTakenAndFreeOnceClosed() throws IOException {
     assertThatThrownBy(
             () ->

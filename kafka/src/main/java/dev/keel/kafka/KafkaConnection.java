@@ -36,6 +36,9 @@ final class KafkaConnection extends ByteToMessageDecoder {
   /** A caller without an access token must not take up the memory of those that have one. */
   private static final int MAX_UNAUTHENTICATED_FRAME_BYTES = 4 << 10;
 
+  /** A producer needs four: ApiVersions, perhaps twice, and the two of SASL. */
+  private static final int MAX_UNAUTHENTICATED_REQUESTS = 8;
+
   private static final int PAUSE_AT_REQUESTS = 64;
   private static final long PAUSE_AT_BYTES = 8 << 20;
 
@@ -58,7 +61,12 @@ final class KafkaConnection extends ByteToMessageDecoder {
   private @Nullable ScheduledFuture<?> frameTimeout;
   private int maxFrameBytes = MAX_UNAUTHENTICATED_FRAME_BYTES;
   private ByteQuota quota = ByteQuota.UNLIMITED;
+  private long requestsLeft = MAX_UNAUTHENTICATED_REQUESTS;
   private boolean throttled;
+
+  /** Set while input that has been read waits for earlier requests to end. */
+  private @Nullable ChannelHandlerContext stalled;
+
   private int openRequests;
   private long openBytes;
   private boolean discardingInput;
@@ -86,6 +94,7 @@ final class KafkaConnection extends ByteToMessageDecoder {
                 caller -> {
                   timeout.cancel(false);
                   maxFrameBytes = MAX_FRAME_BYTES;
+                  requestsLeft = Long.MAX_VALUE;
                   quota = caller.produceQuota();
                   Runnable stopWatching =
                       caller.whenRevoked(
@@ -107,10 +116,14 @@ final class KafkaConnection extends ByteToMessageDecoder {
     if (input.readableBytes() < Integer.BYTES || (frameTimeout == null && isThrottled(context))) {
       return;
     }
+    if (frameTimeout == null && hasTooMuchInFlight()) {
+      stalled = context;
+      return;
+    }
     int length = input.getInt(input.readerIndex());
     if (length <= 0 || length > MAX_FRAME_BYTES) {
       drop("a request must be plain text in Kafka's protocol, of at most 16 MiB");
-    } else if (length > maxFrameBytes) {
+    } else if (length > maxFrameBytes || requestsLeft == 0) {
       drop("it must first authenticate, with SASL PLAIN");
     } else if (inMinority.getAsBoolean()) {
       drop("this broker is in a minority");
@@ -155,13 +168,21 @@ final class KafkaConnection extends ByteToMessageDecoder {
       throttled = true;
       updateAutoRead();
       var unused =
-          channel.eventLoop().schedule(() -> resume(context), delayNanos, TimeUnit.NANOSECONDS);
+          channel
+              .eventLoop()
+              .schedule(
+                  () -> {
+                    throttled = false;
+                    resume(context);
+                  },
+                  delayNanos,
+                  TimeUnit.NANOSECONDS);
     }
     return throttled;
   }
 
   private void resume(ChannelHandlerContext context) {
-    throttled = false;
+    stalled = null;
     updateAutoRead();
     try {
       channelRead(context, Unpooled.EMPTY_BUFFER);
@@ -171,6 +192,7 @@ final class KafkaConnection extends ByteToMessageDecoder {
   }
 
   private void begin(ByteBuffer frame) {
+    requestsLeft--;
     KafkaExchange exchange = new KafkaExchange(budget);
     CompletableFuture<Optional<ByteBuffer>> response;
     try {
@@ -245,6 +267,10 @@ final class KafkaConnection extends ByteToMessageDecoder {
   private void finish(KafkaExchange exchange) {
     exchange.release();
     account(-1, -exchange.heldBytes());
+    ChannelHandlerContext context = stalled;
+    if (context != null && !hasTooMuchInFlight()) {
+      channel.eventLoop().execute(() -> resume(context));
+    }
   }
 
   private void account(int requestCount, long bytes) {
@@ -256,9 +282,11 @@ final class KafkaConnection extends ByteToMessageDecoder {
   private void updateAutoRead() {
     channel
         .config()
-        .setAutoRead(
-            discardingInput
-                || (!throttled && openRequests < PAUSE_AT_REQUESTS && openBytes < PAUSE_AT_BYTES));
+        .setAutoRead(discardingInput || (!throttled && stalled == null && !hasTooMuchInFlight()));
+  }
+
+  private boolean hasTooMuchInFlight() {
+    return openRequests >= PAUSE_AT_REQUESTS || openBytes >= PAUSE_AT_BYTES;
   }
 
   private void endPartialFrame() {

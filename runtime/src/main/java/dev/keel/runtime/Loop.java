@@ -47,4 +47,9 @@ public interface Loop {
   long wallMillis();
 
   RandomGenerator random();
+
+  /** How long the present turn has lasted, or zero between turns. Any thread may ask. */
+  default Duration busyFor() {
+    return Duration.ZERO;
+  }
 }

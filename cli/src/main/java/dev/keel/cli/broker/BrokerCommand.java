@@ -226,7 +226,13 @@ public final class BrokerCommand implements Runnable {
         () -> broker.node().whyNotReady(),
         metrics.route(data, done -> broker.node().sampleMetrics(done)));
     if (grpc != null) {
-      GrpcGateway.start(grpc, tls, client, authenticator, () -> broker.node().inMinority());
+      GrpcGateway.start(
+          grpc,
+          tls,
+          client,
+          authenticator,
+          () -> broker.node().inMinority(),
+          () -> broker.node().whyNotReady().isEmpty());
     }
     LOG.info(
         "Broker {} {} {}, with HTTP at {}. It runs Keel {}.",

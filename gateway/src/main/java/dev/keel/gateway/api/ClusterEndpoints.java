@@ -23,6 +23,9 @@ record ClusterEndpoints(ClusterAdmin admin, Supplier<Optional<Failure>> whyNotRe
   }
 
   PendingResponse live() {
+    if (whyNotReady.get().equals(Optional.of(Failure.STUCK))) {
+      throw Failure.STUCK.toException();
+    }
     return PendingResponse.reading(CompletableFuture.completedFuture(Map.of("live", true)));
   }
 

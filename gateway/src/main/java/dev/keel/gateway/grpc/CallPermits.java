@@ -1,5 +1,7 @@
 package dev.keel.gateway.grpc;
 
+import dev.keel.common.ErrorCode;
+import dev.keel.protocol.result.Failure;
 import io.grpc.Grpc;
 import io.grpc.ServerCall;
 import java.net.InetSocketAddress;
@@ -11,19 +13,26 @@ import java.util.Map;
  * cannot shut the others out. It is used only on the gateway's thread.
  */
 final class CallPermits {
-  private static final int MAX_CALLS = 4096;
-  private static final int GUARANTEED_CALLS = 256;
-  private static final int MAX_WITH_GUARANTEED = 2 * MAX_CALLS;
+  static final Failure EXHAUSTED =
+      Failure.refused(ErrorCode.OVERLOADED, "This broker has too many calls open: try another.");
+
+  /** An address has few while it has less than one such part of the usual bound. */
+  private static final int GUARANTEED_PARTS = 16;
+
+  private final int maxCalls;
 
   private final Map<String, Integer> byAddress = new HashMap<>();
   private int open;
 
+  /** With addresses that have few, there may be twice {@code maxCalls}. */
+  CallPermits(int maxCalls) {
+    this.maxCalls = maxCalls;
+  }
+
   boolean tryAcquire(ServerCall<?, ?> call) {
     String address = addressOf(call);
-    if (open
-        >= (byAddress.getOrDefault(address, 0) < GUARANTEED_CALLS
-            ? MAX_WITH_GUARANTEED
-            : MAX_CALLS)) {
+    boolean hasFew = byAddress.getOrDefault(address, 0) < maxCalls / GUARANTEED_PARTS;
+    if (open >= (hasFew ? 2 * maxCalls : maxCalls)) {
       return false;
     }
     open++;

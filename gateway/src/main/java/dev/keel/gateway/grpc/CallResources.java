@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What all of a gateway's calls share.
  *
  * @param inFlight the memory of records being published, and of responses not yet read
+ * @param requests the memory of the requests that open calls keep
  * @param permits one for each open call
  */
 record CallResources(
@@ -20,7 +21,11 @@ record CallResources(
     Authenticator authenticator,
     BooleanSupplier inMinority,
     MemoryBudget inFlight,
+    MemoryBudget requests,
     CallPermits permits) {
+  static final int MAX_CALLS = 4096;
+
+  private static final long MAX_REQUESTS_BYTES = 256 << 20;
   private static final long MAX_IN_FLIGHT_BYTES = 128 << 20;
 
   CallResources(
@@ -30,7 +35,8 @@ record CallResources(
         authenticator,
         inMinority,
         new MemoryBudget(MAX_IN_FLIGHT_BYTES),
-        new CallPermits());
+        new MemoryBudget(MAX_REQUESTS_BYTES),
+        new CallPermits(MAX_CALLS));
   }
 
   /** Refuses at once in a minority, so that the caller can try another broker. */

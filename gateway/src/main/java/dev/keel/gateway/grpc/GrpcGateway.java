@@ -52,6 +52,7 @@ public final class GrpcGateway {
    * @param tls null for plaintext
    * @param authenticator checks each caller, since the client has every right
    * @param inMinority whether the broker that this gateway belongs to is in a minority
+   * @param ready whether that broker is ready for clients
    * @throws UncheckedIOException if it cannot listen at that address
    */
   @SuppressWarnings("deprecation") // Many tools still speak only the first version of reflection.
@@ -60,7 +61,8 @@ public final class GrpcGateway {
       @Nullable BrokerTls tls,
       InternalClient client,
       Authenticator authenticator,
-      BooleanSupplier inMinority) {
+      BooleanSupplier inMinority,
+      BooleanSupplier ready) {
     GRPC_LOG.setLevel(Level.SEVERE);
     EventLoopGroup thread =
         new MultiThreadIoEventLoopGroup(
@@ -68,6 +70,7 @@ public final class GrpcGateway {
     var resources = new CallResources(thread, authenticator, inMinority);
     var arriving = new MemoryBudget(MAX_ARRIVING_BYTES);
     var channels = new LimitedServerChannels();
+    var open = new PublicServices();
     var health = new HealthStatusManager();
     report(health, false);
     try {
@@ -79,6 +82,7 @@ public final class GrpcGateway {
           .sslContext(tls == null ? null : tls.forGrpc())
           .directExecutor()
           .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+          .maxConcurrentCallsPerConnection(2 * CallResources.MAX_CALLS)
           .flowControlWindow(WINDOW_BYTES)
           .keepAliveTime(30, TimeUnit.SECONDS)
           .permitKeepAliveTime(1, TimeUnit.SECONDS)
@@ -87,28 +91,33 @@ public final class GrpcGateway {
           .addStreamTracerFactory(TransferLimits.factory(thread, arriving))
           .addService(KeelService.of(client, resources))
           .addService(new AdminService(client.clusterAdmin()).bind(resources))
-          .addService(health.getHealthService())
-          .addService(ProtoReflectionServiceV1.newInstance())
-          .addService(ProtoReflectionService.newInstance())
+          .addService(open.limit(health.getHealthService()))
+          .addService(open.limit(ProtoReflectionServiceV1.newInstance()))
+          .addService(open.limit(ProtoReflectionService.newInstance()))
+          .fallbackHandlerRegistry(new UnknownMethods())
           .build()
           .start();
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot serve gRPC at " + listen + ".", e);
     }
-    checkHealth(health, client, resources);
+    checkHealth(health, client, resources, ready);
   }
 
   /** The view is cached, so this costs the cluster nothing however many brokers do it. */
   private static void checkHealth(
-      HealthStatusManager health, InternalClient client, CallResources resources) {
+      HealthStatusManager health,
+      InternalClient client,
+      CallResources resources,
+      BooleanSupplier ready) {
     resources.whenDone(
         client.clusterAdmin().view(),
         (view, thrown) -> {
-          report(health, thrown == null && !resources.inMinority().getAsBoolean());
+          report(health, thrown == null && ready.getAsBoolean());
           var unused =
               resources
                   .thread()
-                  .schedule(() -> checkHealth(health, client, resources), 1, TimeUnit.SECONDS);
+                  .schedule(
+                      () -> checkHealth(health, client, resources, ready), 1, TimeUnit.SECONDS);
         });
   }
 

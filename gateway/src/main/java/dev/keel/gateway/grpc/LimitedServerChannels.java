@@ -60,6 +60,6 @@ final class LimitedServerChannels extends ServerTransportFilter
     if (socket != null) {
       ConnectionLimiter.establish(socket);
     }
-    return transport;
+    return transport.toBuilder().set(GrpcConnection.KEY, new GrpcConnection(socket)).build();
   }
 }

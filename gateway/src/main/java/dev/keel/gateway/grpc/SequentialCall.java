@@ -18,12 +18,20 @@ import org.jspecify.annotations.Nullable;
  * bidirectional stream answers each request once.
  */
 final class SequentialCall<Q extends Message, R extends Message> extends ServedCall<R> {
+  /** About how much a request grows when it is parsed, and its cursor decoded. */
+  private static final int HEAP_BYTES_PER_BYTE = 8;
+
   private final MethodDescriptor.MethodType type;
   private final String method;
   private final Parser<Q> parser;
   private final RpcAccess<Q> access;
   private final Responder<Q, R> responder;
   private final boolean changesState;
+
+  /** For the longest request so far, since a responder may keep a cursor until the call ends. */
+  private final MemoryBudget.Share kept;
+
+  private int longestRequestBytes;
   private @Nullable Q request;
   private boolean busy;
 
@@ -42,6 +50,7 @@ final class SequentialCall<Q extends Message, R extends Message> extends ServedC
     this.parser = parser;
     this.responder = responder;
     this.changesState = changesState;
+    this.kept = resources.requests().share();
   }
 
   @Override
@@ -49,6 +58,10 @@ final class SequentialCall<Q extends Message, R extends Message> extends ServedC
     try {
       Q parsed = RequestParser.parse(bytes, parser);
       access.authorize(caller, method, parsed);
+      longestRequestBytes = Math.max(longestRequestBytes, bytes.length);
+      if (!kept.resize((long) HEAP_BYTES_PER_BYTE * longestRequestBytes)) {
+        throw MemoryBudget.EXHAUSTED.toException();
+      }
       request = parsed;
     } catch (KeelException refusal) {
       fail(Failure.of(refusal));
@@ -81,6 +94,7 @@ final class SequentialCall<Q extends Message, R extends Message> extends ServedC
   @Override
   void ended() {
     responder.close();
+    releaseIfOver();
   }
 
   private void respond(Q current) {
@@ -91,6 +105,7 @@ final class SequentialCall<Q extends Message, R extends Message> extends ServedC
     try {
       resources.whenDone(responder.respond(current), this::responded);
     } catch (RuntimeException refusal) {
+      busy = false;
       fail(GrpcErrors.failureOf(refusal));
     }
   }
@@ -98,6 +113,7 @@ final class SequentialCall<Q extends Message, R extends Message> extends ServedC
   private void responded(R response, @Nullable Throwable thrown) {
     busy = false;
     if (!isOpen()) {
+      releaseIfOver();
       return;
     }
     if (thrown != null) {
@@ -112,6 +128,13 @@ final class SequentialCall<Q extends Message, R extends Message> extends ServedC
         succeed();
       }
       proceed();
+    }
+  }
+
+  /** A request's work outlives a call that is cancelled. */
+  private void releaseIfOver() {
+    if (!busy) {
+      kept.release();
     }
   }
 }

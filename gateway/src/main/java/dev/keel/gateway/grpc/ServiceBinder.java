@@ -2,7 +2,6 @@ package dev.keel.gateway.grpc;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
-import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.gateway.http.BearerTokens;
 import dev.keel.protocol.result.Failure;
@@ -22,8 +21,6 @@ import java.util.function.Function;
 
 /** Gives each method of a generated service its handler, and authenticates every call. */
 final class ServiceBinder {
-  private static final Failure TOO_MANY_CALLS =
-      Failure.refused(ErrorCode.OVERLOADED, "This broker has too many calls open: try another.");
 
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
@@ -80,11 +77,13 @@ final class ServiceBinder {
           try {
             caller = authenticate(call, headers);
           } catch (KeelException refusal) {
+            GrpcConnection.of(call).onRefusal();
             return refuse(call, Failure.of(refusal));
           }
+          GrpcConnection.of(call).onValidToken();
           return resources.permits().tryAcquire(call)
               ? start.apply(call, caller)
-              : refuse(call, TOO_MANY_CALLS);
+              : refuse(call, CallPermits.EXHAUSTED);
         };
     descriptor.addMethod(unparsed);
     methods.add(ServerMethodDefinition.create(unparsed, handler));

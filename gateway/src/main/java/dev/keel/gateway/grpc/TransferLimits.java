@@ -26,6 +26,7 @@ final class TransferLimits extends ServerStreamTracer {
   private Context.@Nullable CancellableContext context;
   private @Nullable Future<?> arrivalTimer;
   private long arrivedBytes;
+  private long maxArrivingBytes = Long.MAX_VALUE;
 
   private TransferLimits(ScheduledExecutorService thread, MemoryBudget.Share arriving) {
     this.thread = thread;
@@ -45,6 +46,11 @@ final class TransferLimits extends ServerStreamTracer {
     return requireNonNull(CURRENT.get());
   }
 
+  /** From now on the call may take nothing from the budget that all calls share. */
+  void keepSmall() {
+    maxArrivingBytes = MemoryBudget.FREE_BYTES;
+  }
+
   /** Cancels the call, unless the timer is cancelled in time. */
   Future<?> startTimer() {
     return thread.schedule(this::cancel, TRANSFER_SECONDS, TimeUnit.SECONDS);
@@ -59,7 +65,7 @@ final class TransferLimits extends ServerStreamTracer {
   @Override
   public void inboundWireSize(long bytes) {
     arrivedBytes += bytes;
-    if (!arriving.resize(arrivedBytes)) {
+    if (arrivedBytes > maxArrivingBytes || !arriving.resize(arrivedBytes)) {
       thread.execute(this::cancel);
     } else if (arrivalTimer == null) {
       arrivalTimer = startTimer();
@@ -87,7 +93,7 @@ final class TransferLimits extends ServerStreamTracer {
   }
 
   /** Only a timeout makes gRPC reset the stream, which frees its buffers. */
-  private void cancel() {
+  void cancel() {
     requireNonNull(context).cancel(new TimeoutException());
   }
 }

@@ -5,12 +5,15 @@ import dev.keel.runtime.access.Authenticator;
 import dev.keel.runtime.real.ConnectionLimiter;
 import dev.keel.runtime.real.ReadThrottle;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
@@ -31,8 +34,12 @@ public final class HttpServer {
   private static final int MAX_HEADER_BYTES = 32 << 10;
   private static final long MAX_LARGE_HEADS_BYTES = 64 << 20;
 
-  /** More than one read from a socket can bring; a connection reads no more while any wait. */
-  private static final int MAX_PIPELINED = 8192;
+  /** More than the {@link InputGate} passes at once; it passes no more while any wait. */
+  private static final int MAX_PIPELINED = 256;
+
+  /** Small, since a connection that does not want to read still holds its last read. */
+  private static final RecvByteBufAllocator READS =
+      new AdaptiveRecvByteBufAllocator(64, 2 << 10, 16 << 10).maxMessagesPerRead(16);
 
   private final List<HttpRoute> routes;
   private final Authenticator authenticator;
@@ -77,6 +84,7 @@ public final class HttpServer {
             .group(acceptor, thread)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.RECVBUF_ALLOCATOR, READS)
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
@@ -105,10 +113,13 @@ public final class HttpServer {
     var decoding =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_URL_BYTES)
-            .setMaxHeaderSize(MAX_HEADER_BYTES);
+            .setMaxHeaderSize(MAX_HEADER_BYTES)
+            .setHeadersFactory(heads.counting(DefaultHttpHeadersFactory.headersFactory()))
+            .setTrailersFactory(heads.counting(DefaultHttpHeadersFactory.trailersFactory()));
     channel
         .pipeline()
         .addLast(
+            new InputGate(),
             heads.beforeDecoder(),
             new HttpServerCodec(decoding, MAX_PIPELINED),
             heads.afterDecoder(),

@@ -13,7 +13,7 @@ public final class MemoryBudget {
           ErrorCode.OVERLOADED, "This broker has too much data in flight: try again soon.");
 
   /** Each share has this much of its own, so that large requests cannot starve heartbeats. */
-  private static final int FREE_BYTES = 16 << 10;
+  public static final int FREE_BYTES = 16 << 10;
 
   private long leftBytes;
 

@@ -26,7 +26,9 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
   private static final Failure MALFORMED =
       Failure.refused(ErrorCode.BAD_REQUEST, "The request is not valid HTTP/1.1.");
   private static final Failure HEAD_TOO_LARGE =
-      Failure.refused(ErrorCode.TOO_LARGE, "The URL or the headers are too long.");
+      Failure.refused(
+          ErrorCode.TOO_LARGE,
+          "The URL or the headers are too long, or there are over 100 headers.");
 
   private record Partial(HttpRequest head, ByteArrayOutputStream body, MemoryBudget.Share share) {}
 

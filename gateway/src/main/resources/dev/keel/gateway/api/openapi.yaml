@@ -349,7 +349,7 @@ paths:
       operationId: live
       security: []
       tags: [monitoring]
-      summary: Succeeds if the process runs.
+      summary: Succeeds if the process runs, and neither of its main threads has been stuck for 10 s.
       responses:
         "200":
           description: It runs.
@@ -366,7 +366,7 @@ paths:
       operationId: ready
       security: []
       tags: [monitoring]
-      summary: Succeeds if this broker has its cluster, is in no minority and is not stopping. Otherwise it is a 503.
+      summary: Succeeds if this broker is live, has its cluster, is in no minority and is not stopping. Otherwise it is a 503.
       responses:
         "200":
           description: The broker can take requests.

@@ -68,6 +68,27 @@ class HttpServerTest {
   }
 
   @Test
+  void aRequestMayHaveAHundredHeadersOrTrailers() throws IOException {
+    String line = "GET /large HTTP/1.1\r\n";
+    RawHttpClient caller = serve(PATIENT);
+    for (int i = 0; i < 2; i++) {
+      assertThat(caller.send(line + "a:\r\n".repeat(100) + "\r\n").answer().status())
+          .isEqualTo(200);
+    }
+
+    caller.send(line + "a:\r\n".repeat(101) + "\r\n");
+    RawHttpClient trailing =
+        new RawHttpClient(address)
+            .send(
+                "POST /echo/a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n"
+                    + "a:\r\n".repeat(101)
+                    + "\r\n");
+
+    assertThat(caller.answer().problem()).isEqualTo("413 TOO_LARGE refused");
+    assertThat(trailing.answer().problem()).isEqualTo("413 TOO_LARGE refused");
+  }
+
+  @Test
   void aWrongMethodIsToldTheRightOnes() throws IOException {
     RawHttpClient.Answer answer = serve(PATIENT).ask("PUT /slow", "");
 

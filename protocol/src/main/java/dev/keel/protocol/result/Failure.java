@@ -23,6 +23,10 @@ public record Failure(
           ErrorCode.MINORITY,
           "The broker can reach fewer than half of the cluster's brokers: try the others, or check the network.");
 
+  /** The one reason for not being ready that only a restart may mend. */
+  public static final Failure STUCK =
+      refused(ErrorCode.UNAVAILABLE, "One of this broker's threads is stuck: restart the broker.");
+
   public static Failure refused(ErrorCode code, String message) {
     return new Failure(code, Outcome.REFUSED, message, null);
   }

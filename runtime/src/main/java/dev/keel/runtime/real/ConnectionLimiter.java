@@ -132,7 +132,7 @@ public final class ConnectionLimiter {
    * Bypasses the handlers, since gRPC and TLS would wait for the peer before they close. A socket
    * may move to another loop while the task waits.
    */
-  private static void close(Channel channel) {
+  public static void close(Channel channel) {
     if (channel.eventLoop().inEventLoop()) {
       ChannelHandlerContext first = channel.pipeline().firstContext();
       var unused = first == null ? channel.close() : first.close();
