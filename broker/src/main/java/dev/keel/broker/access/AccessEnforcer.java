@@ -12,6 +12,7 @@ import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
+import dev.keel.protocol.wire.RequestTimeouts;
 import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.runtime.Loop;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AccessEnforcer implements RpcHandler {
   private final Loop loop;
+  private final Authenticator authenticator;
   private final RpcHandler next;
   private final SegmentSigner signer;
   private final RequiredRights rights;
@@ -47,18 +49,33 @@ public final class AccessEnforcer implements RpcHandler {
       Function<SegmentId, @Nullable TopicName> writtenTopics,
       BiConsumer<ServerConnection, Failure> endStreams) {
     this.loop = loop;
+    this.authenticator = authenticator;
     this.next = next;
     this.signer = new SegmentSigner(authenticator);
     this.rights = new RequiredRights(signer, writtenTopics);
     this.sessions =
         new ClientSessions(
-            loop, authenticator, caller -> endStreams.accept(caller, Principal.REVOKED));
+            loop,
+            authenticator,
+            caller -> {
+              endStreams.accept(caller, Principal.REVOKED);
+              // By then its calls have been answered.
+              loop.schedule(RequestTimeouts.CALL, caller::onClosed);
+            });
   }
 
   /** The quota of the streams of a caller whose {@link Notice.Subscribe} was passed on. */
   public ByteQuota consumeQuotaOf(ServerConnection caller) {
     Principal principal = sessions.find(caller);
     return principal == null ? ByteQuota.UNLIMITED : principal.consumeQuota();
+  }
+
+  @Override
+  public boolean accepts(ServerConnection caller) {
+    // The session is begun here, so that a revocation finds even a connection that only pings.
+    return caller.broker() != null
+        || (authenticator.accepts(caller.secret())
+            && sessions.authenticate(caller) instanceof Result.Ok);
   }
 
   @Override

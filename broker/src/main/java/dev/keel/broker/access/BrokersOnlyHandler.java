@@ -10,6 +10,11 @@ import dev.keel.runtime.rpc.ServerConnection;
 /** Refuses a client that dials the control loop, which would bypass the {@link AccessEnforcer}. */
 public record BrokersOnlyHandler(RpcHandler next) implements RpcHandler {
   @Override
+  public boolean accepts(ServerConnection caller) {
+    return caller.broker() != null;
+  }
+
+  @Override
   public <R> void handle(ServerConnection caller, Request<R> request, Callback<R> done) {
     if (caller.broker() != null) {
       next.handle(caller, request, done);

@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The authenticated clients of one loop. A connection is authenticated at its first message. */
+/** The authenticated clients of one loop. A connection is authenticated once. */
 final class ClientSessions {
   /** Longer than gossip takes to spread a new token, and shorter than a call's timeout. */
   private static final Duration NEW_TOKEN_WAIT = Duration.ofSeconds(3);

@@ -142,6 +142,11 @@ public final class Authenticator {
         });
   }
 
+  /** Whether {@link #identify} would succeed. It logs nothing. */
+  public boolean accepts(@Nullable AccessSecret secret) {
+    return !isEnabled() || (secret != null && find(secret, "") instanceof Result.Ok);
+  }
+
   /** Whether a secret names a token that is newer than this broker's list. */
   public boolean isAhead(@Nullable AccessSecret secret) {
     return secret != null && secret.id() > known.list().created();

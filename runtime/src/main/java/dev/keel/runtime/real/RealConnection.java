@@ -31,6 +31,12 @@ final class RealConnection implements Connection {
   /** Each is of 64 KiB at most, and then the loop's other connections have their share. */
   private static final int READS_PER_TURN = 4;
 
+  /** An I/O thread reads no further ahead of a handler that may yet close the connection. */
+  private static final int MAX_HALF_OPEN_BYTES = 16 << 10;
+
+  /** About what a frame takes while it waits for the handler, beyond its bytes. */
+  private static final int FRAME_OVERHEAD_BYTES = 96;
+
   private final RealLoop loop;
   private final RealLoop socketLoop;
   private final boolean lacksBrokerCertificate;
@@ -42,6 +48,10 @@ final class RealConnection implements Connection {
   /** The frames of this turn, which are handed to the kernel together. */
   private @Nullable List<Bytes> unsent;
 
+  // These two belong to the socket's loop.
+  private boolean halfOpen;
+  private long halfOpenBytes;
+
   private long sentBytes;
   private volatile @Nullable SocketAddress remote;
   private volatile boolean closed;
@@ -51,6 +61,7 @@ final class RealConnection implements Connection {
     this.lacksBrokerCertificate = lacksBrokerCertificate;
     this.loop = loop;
     this.socketLoop = socketLoop;
+    this.halfOpen = !socketLoop.equals(loop);
     this.socketWriter = new SocketWriter(socketLoop);
   }
 
@@ -93,6 +104,7 @@ final class RealConnection implements Connection {
   @Override
   public boolean establish(boolean fromBroker) {
     Channel socket = requireNonNull(channel);
+    loop.post(socketLoop, this::readFreely);
     if (fromBroker) {
       ConnectionLimiter.release(socket);
     }
@@ -128,11 +140,17 @@ final class RealConnection implements Connection {
   }
 
   void receive(ByteBuf bytes) {
+    int heldBytes = bytes.readableBytes();
+    halfOpenBytes += halfOpen ? heldBytes : 0;
+    if (halfOpen && halfOpenBytes > MAX_HALF_OPEN_BYTES) {
+      setAutoRead(false);
+    }
     boolean anyWhole = false;
     while (!closed && !reader.isBroken() && bytes.isReadable()) {
       Bytes frame = reader.next(bytes);
       if (frame != null) {
         anyWhole = true;
+        heldBytes += FRAME_OVERHEAD_BYTES;
         socketLoop.noteWork();
         socketLoop.post(loop, () -> deliver(frame));
       } else if (reader.isBroken()) {
@@ -146,6 +164,7 @@ final class RealConnection implements Connection {
       // If a frame is malformed, its handler closes the connection.
       ReadThrottle.onValidMessage(requireNonNull(channel));
     }
+    socketLoop.notePostedInput(loop, heldBytes);
   }
 
   /** Gives the connection up, and tells its handler so in a task of its own. Any thread may. */
@@ -158,6 +177,19 @@ final class RealConnection implements Connection {
             requireNonNull(handler).onClosed();
           }
         });
+  }
+
+  private void readFreely() {
+    if (halfOpen && halfOpenBytes > MAX_HALF_OPEN_BYTES) {
+      setAutoRead(true);
+    }
+    halfOpen = false;
+  }
+
+  private void setAutoRead(boolean reading) {
+    if (channel != null && channel.isActive()) {
+      channel.config().setAutoRead(reading);
+    }
   }
 
   private void deliver(Bytes frame) {

@@ -36,8 +36,8 @@ final class RealLoop implements Loop {
   private final Map<RealLoop, HandoffQueue> handoffs = new HashMap<>();
   private final TurnLinger linger = new TurnLinger();
   private final TimerWheel timerWheel = new TimerWheel(this);
-  private boolean inTurn;
-  private long turnBeganNanos;
+  private volatile boolean inTurn;
+  private volatile long turnBeganNanos;
   private boolean lastTurn;
   private boolean stopped;
 
@@ -101,6 +101,12 @@ final class RealLoop implements Loop {
     return random;
   }
 
+  @Override
+  public Duration busyFor() {
+    long now = System.nanoTime();
+    return Duration.ofNanos(inTurn ? Math.max(0, now - turnBeganNanos) : 0);
+  }
+
   EventLoop netty() {
     return netty;
   }
@@ -126,8 +132,8 @@ final class RealLoop implements Loop {
   /** Runs {@code task} now. All of Keel's code is entered from Netty's through here. */
   void run(Runnable task) {
     if (!inTurn) {
-      inTurn = true;
       turnBeganNanos = System.nanoTime();
+      inTurn = true;
     }
     if (!stopped) {
       fatalErrorLatch.run(task);
@@ -142,6 +148,14 @@ final class RealLoop implements Loop {
       run(task);
     } else {
       handoffs.computeIfAbsent(destination, HandoffQueue::new).add(task);
+    }
+  }
+
+  /** Counts the memory of input that was posted. It blocks while too much waits for that loop. */
+  void notePostedInput(RealLoop destination, int bytes) {
+    HandoffQueue handoff = handoffs.get(destination);
+    if (handoff != null) {
+      handoff.noteInput(bytes);
     }
   }
 

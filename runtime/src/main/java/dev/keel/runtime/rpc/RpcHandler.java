@@ -9,6 +9,11 @@ public interface RpcHandler {
   /** Must complete {@code done} in the end, on this loop. */
   <R> void handle(ServerConnection caller, Request<R> request, Callback<R> done);
 
+  /** Whether the caller's hello entitles it to more than a few KiB. It may be asked again. */
+  default boolean accepts(ServerConnection caller) {
+    return true;
+  }
+
   default void onNotice(ServerConnection caller, Notice notice) {}
 
   /** The caller's connection is gone. */

@@ -39,8 +39,8 @@ public final class ServerConnection implements Connection.Handler {
 
   private static final int MAX_HELLO_BYTES = 4 << 10;
 
-  /** For the lists in one frame of a client, which would otherwise take seconds to decode. */
-  private static final long MAX_DECODED_BYTES = 16 << 20;
+  /** All that a caller may send until it is accepted: enough to be told why it is not. */
+  private static final int MAX_UNACCEPTED_BYTES = 8 << 10;
 
   private static final Duration HEARING_GAP = Duration.ofMillis(100);
   private static final long MAX_BACKLOG_BYTES = 128 << 20;
@@ -64,6 +64,8 @@ public final class ServerConnection implements Connection.Handler {
 
   private Frame.@Nullable Hello hello;
   private @Nullable FlushWatermark sentWatermark;
+  private boolean accepted;
+  private long unacceptedBytes;
   private long openBytes;
   private int partBytes;
 
@@ -114,10 +116,11 @@ public final class ServerConnection implements Connection.Handler {
   public void onFrame(Bytes bytes) {
     receivedSinceSweep = true;
     partBytes = 0;
-    if (rejectsAsHello(bytes.length())) {
+    if (!admits(bytes.length())) {
       return;
     }
-    var input = new WireInput(bytes, broker() == null ? MAX_DECODED_BYTES : Long.MAX_VALUE);
+    unacceptedBytes += accepted ? 0 : Integer.BYTES + bytes.length();
+    var input = broker() == null ? WireInput.fromClient(bytes) : new WireInput(bytes);
     Frame frame;
     try {
       frame = Frame.CODEC.decode(input);
@@ -125,7 +128,7 @@ public final class ServerConnection implements Connection.Handler {
       refuseUnread(bytes, UNKNOWN_REQUEST);
       return;
     } catch (MalformedException e) {
-      if (input.heapBytes() > MAX_DECODED_BYTES && CallHeader.of(bytes).isPresent()) {
+      if (input.heapBytes() > WireInput.MAX_CLIENT_HEAP_BYTES && CallHeader.of(bytes).isPresent()) {
         refuseUnread(bytes, TOO_MANY_ELEMENTS);
       } else {
         reject("a malformed frame");
@@ -152,7 +155,7 @@ public final class ServerConnection implements Connection.Handler {
 
   @Override
   public void onPartOfFrame(int soFarBytes) {
-    if (rejectsAsHello(soFarBytes)) {
+    if (!admits(soFarBytes)) {
       return;
     }
     receivedSinceSweep = true;
@@ -205,12 +208,30 @@ public final class ServerConnection implements Connection.Handler {
     }
   }
 
-  private boolean rejectsAsHello(int frameBytes) {
-    boolean tooLong = hello == null && frameBytes > MAX_HELLO_BYTES;
-    if (tooLong) {
+  /** Whether the caller may send a frame of this length. If not, the connection is closed. */
+  private boolean admits(int frameBytes) {
+    if (hello == null && frameBytes > MAX_HELLO_BYTES) {
       reject("a long frame in place of a hello");
+    } else if (hello != null
+        && !tryAccept()
+        && unacceptedBytes + frameBytes > MAX_UNACCEPTED_BYTES) {
+      reject("too much without a valid access token");
     }
-    return tooLong;
+    return !closed;
+  }
+
+  /**
+   * Until the handler accepts the caller, the connection is half-open, and so is soon closed. A
+   * token that is new may be accepted only at a later frame.
+   */
+  private boolean tryAccept() {
+    if (!accepted && handler.accepts(this)) {
+      accepted = true;
+      if (!connection.establish(broker() != null)) {
+        onClosed();
+      }
+    }
+    return accepted;
   }
 
   private void onHello(Frame.Hello first) {
@@ -219,10 +240,9 @@ public final class ServerConnection implements Connection.Handler {
     } else if (!first.versions().overlaps(VersionRange.PROTOCOL)) {
       // The caller closes the connection, once it has read why. Any call of its own closes it too.
       send(Frame.CODEC.encode(new Frame.Welcome()));
-    } else if (!connection.establish(first.from() != null)) {
-      onClosed();
     } else if (first.to() == null || first.to().equals(self)) {
       hello = first;
+      tryAccept();
       send(Frame.CODEC.encode(new Frame.Welcome()));
     } else {
       onClosed();

@@ -29,6 +29,7 @@ final class TokenConnection implements Connection.Handler {
   private final Loop loop;
   private final List<Frame> received = new ArrayList<>();
   private @Nullable Connection connection;
+  private boolean closed;
 
   TokenConnection(SimCluster cluster, SimBroker broker, Plane plane, @Nullable String secret) {
     SimClient client = cluster.newClient();
@@ -62,9 +63,9 @@ final class TokenConnection implements Connection.Handler {
   }
 
   /** All that comes within a second. */
-  List<Frame> tell(Notice notice) {
+  List<Frame> tell(Frame frame) {
     received.clear();
-    send(notice);
+    send(frame);
     cluster.runFor(Duration.ofSeconds(1));
     return List.copyOf(received);
   }
@@ -75,7 +76,13 @@ final class TokenConnection implements Connection.Handler {
   }
 
   @Override
-  public void onClosed() {}
+  public void onClosed() {
+    closed = true;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
 
   private Frame exchange(Frame frame) {
     received.clear();
@@ -84,7 +91,7 @@ final class TokenConnection implements Connection.Handler {
     return received.getFirst();
   }
 
-  private void send(Frame frame) {
+  void send(Frame frame) {
     loop.execute(() -> requireNonNull(connection).send(Frame.CODEC.encode(frame)));
   }
 }

@@ -52,7 +52,7 @@ class StuckLoopTest {
       BooleanSupplier stuck = () -> broker.whyNotReady().equals(Optional.of(Failure.STUCK));
 
       requireNonNull(loops.get(name)).execute(unstuck::join);
-      boolean noticed = Deadline.after(Duration.ofSeconds(30)).await(stuck::getAsBoolean);
+      boolean noticed = Deadline.after(Duration.ofSeconds(30)).await(stuck);
       unstuck.complete(true);
 
       assertThat(noticed).isTrue();
