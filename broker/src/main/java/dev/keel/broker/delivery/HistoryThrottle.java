@@ -15,6 +15,10 @@ import java.time.Duration;
 final class HistoryThrottle {
   private static final long BYTES_PER_SECOND = 64 << 20;
   private static final long BURST_BYTES = 2 << 20;
+
+  /** Reads near a segment's end are charged but never wait, so they could run up any debt. */
+  private static final long MAX_DEBT_BYTES = BYTES_PER_SECOND;
+
   private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Loop loop;
@@ -35,19 +39,24 @@ final class HistoryThrottle {
 
   /** A negative charge returns what a read did not use. */
   void charge(int bytes) {
-    tokens -= bytes;
+    refill();
+    tokens = Math.max(tokens - bytes, -MAX_DEBT_BYTES);
   }
 
   boolean allowsRead() {
+    refill();
+    return tokens > 0;
+  }
+
+  private void refill() {
     long now = loop.nanoTime();
     if (liveBytes > 0) {
       liveUntilNanos = now + SECOND_NANOS;
     }
-    long earned = Math.min(now - refilledNanos, SECOND_NANOS) * BYTES_PER_SECOND / SECOND_NANOS;
+    long earned = Math.min(now - refilledNanos, 2 * SECOND_NANOS) * BYTES_PER_SECOND / SECOND_NANOS;
     tokens =
         now - liveUntilNanos < 0 ? Math.min(tokens + earned + liveBytes, BURST_BYTES) : BURST_BYTES;
     refilledNanos = now;
     liveBytes = 0;
-    return tokens > 0;
   }
 }
