@@ -167,6 +167,9 @@ public final class Coordinator {
       case Sync sync -> {
         MemberRef memberRef = new MemberRef(sync.group(), sync.member());
         sessionTimeouts.keepAlive(memberRef, reply);
+        if (sync.fetching()) {
+          sessionTimeouts.onFetch(memberRef);
+        }
         replicatedTimeouts.clearMissedHeartbeats(
             memberRef, done, () -> serveAfterRevocation(sync, reply, done));
       }

@@ -34,14 +34,14 @@ final class MemberExpirer {
     List<MemberRef> overdue =
         sessionTimeouts.tick(revocations::isInProgress).stream().filter(expiring::add).toList();
     for (MemberRef memberRef : overdue) {
-      boolean askedToRelease = sessionTimeouts.isAskedToRelease(memberRef);
+      boolean releaseOverdue = sessionTimeouts.isReleaseOverdue(memberRef);
       rebalances.add(
           memberRef.group(),
           new GroupChange.Remove(memberRef.member()),
           result -> {
             expiring.remove(memberRef);
             if (result instanceof Result.Ok) {
-              events.memberExpired(memberRef, askedToRelease);
+              events.memberExpired(memberRef, releaseOverdue);
             }
           });
     }

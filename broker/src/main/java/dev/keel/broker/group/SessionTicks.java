@@ -16,6 +16,8 @@ final class SessionTicks {
 
   static final long TIMEOUT = of(Member.SESSION_TIMEOUT);
 
+  static final long RELEASE_TIMEOUT = of(Member.RELEASE_TIMEOUT);
+
   /**
    * The most time without a keepalive that a failover may forget. A waiting fetch sends keepalives
    * more often than this.

@@ -44,12 +44,18 @@ final class SessionTimeouts {
     boolean periodic;
   }
 
+  /** A request to release keys, which a member has yet to meet. */
+  private static final class PendingRelease {
+    /** The ticks in which the member was fetching, and could have released the keys instead. */
+    long ticks;
+
+    long fetchingUntilTick = Long.MIN_VALUE;
+  }
+
   private final Loop loop;
   private final MissedHeartbeatTable table;
   private final Map<MemberRef, Entry> entries = new LinkedHashMap<>();
-
-  /** For each member with revoked keys, the ticks in which it could have released them. */
-  private final Map<MemberRef, Integer> askedToRelease = new LinkedHashMap<>();
+  private final Map<MemberRef, PendingRelease> askedToRelease = new LinkedHashMap<>();
 
   /** How many members each client's connection has last spoken for. */
   private final Map<Consumer<Notice>, Integer> membersByClient = new HashMap<>();
@@ -91,7 +97,18 @@ final class SessionTimeouts {
       return false;
     }
     entry.sentHeartbeat = true;
+    if (beat.fetching()) {
+      onFetch(beat.memberRef());
+    }
     return entry.generation == beat.generation().value();
+  }
+
+  /** A member counts as fetching until a session timeout after its last fetch. */
+  void onFetch(MemberRef memberRef) {
+    PendingRelease release = askedToRelease.get(memberRef);
+    if (release != null) {
+      release.fetchingUntilTick = now + SessionTicks.TIMEOUT;
+    }
   }
 
   /**
@@ -112,6 +129,11 @@ final class SessionTimeouts {
     return membersByClient.getOrDefault(client, 0);
   }
 
+  boolean isReleaseOverdue(MemberRef memberRef) {
+    PendingRelease release = askedToRelease.get(memberRef);
+    return release != null && release.ticks > SessionTicks.RELEASE_TIMEOUT;
+  }
+
   boolean isAskedToRelease(MemberRef memberRef) {
     return askedToRelease.containsKey(memberRef);
   }
@@ -127,7 +149,7 @@ final class SessionTimeouts {
       entry.generation = group.generation().value();
       entry.reply.accept(new Notice.AssignmentChanged(memberRef, null));
       if (member.isRevoking() && !group.released().contains(member.id())) {
-        askedToRelease.putIfAbsent(memberRef, 0);
+        askedToRelease.computeIfAbsent(memberRef, unused -> new PendingRelease());
       } else {
         askedToRelease.remove(memberRef);
       }
@@ -146,10 +168,12 @@ final class SessionTimeouts {
     askedToRelease.remove(memberRef);
   }
 
+  /** Tells the member too, which may be alive and still handling its keys. */
   void forget(MemberRef memberRef) {
     Entry entry = entries.remove(memberRef);
     if (entry != null) {
       entry.generation = GONE;
+      entry.reply.accept(new Notice.AssignmentChanged(memberRef, null));
       moveTo(NO_CLIENT, entry);
     }
     askedToRelease.remove(memberRef);
@@ -171,11 +195,12 @@ final class SessionTimeouts {
             }
           });
     }
-    askedToRelease.replaceAll(
-        (memberRef, ticks) -> takesNoCommits.test(memberRef.group()) ? ticks : ticks + 1);
     askedToRelease.forEach(
-        (memberRef, ticks) -> {
-          if (ticks > SessionTicks.TIMEOUT) {
+        (memberRef, release) -> {
+          if (now <= release.fetchingUntilTick && !takesNoCommits.test(memberRef.group())) {
+            release.ticks++;
+          }
+          if (release.ticks > SessionTicks.RELEASE_TIMEOUT) {
             overdue.add(memberRef);
           }
         });

@@ -81,13 +81,13 @@ public final class VnodeEventLog {
             nanos / 1_000_000);
   }
 
-  public void memberExpired(MemberRef member, boolean wasAskedToRelease) {
+  public void memberExpired(MemberRef member, boolean releaseOverdue) {
     metrics.expiredMembers.inc();
     LOG.warn(
         "Member {} of group {} has expired: {}.",
         member.member(),
         member.group().value(),
-        wasAskedToRelease
+        releaseOverdue
             ? "it did not release its revoked keys in time"
             : "its heartbeats have stopped");
   }

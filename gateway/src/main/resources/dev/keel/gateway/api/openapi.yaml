@@ -630,7 +630,7 @@ components:
         revoking: {$ref: "#/components/schemas/Revoking"}
     Revoking:
       type: boolean
-      description: Another member is waiting for some of this one's keys. Within 10 s, commit the last cursor with release.
+      description: Another member is waiting for some of this one's keys. Handle all that has been fetched, and commit the last cursor with release.
     Group:
       type: object
       required: [name, coordinator, term, generation, topics, members, cursor, lag]

@@ -19,7 +19,7 @@ record LibraryExpulsions(FaultTimeline faultTimeline, VerdictBuilder findings) {
   private static final long TIMEOUT = Member.SESSION_TIMEOUT.toNanos();
 
   /** The application's share of the time for a release. The rest is Keel's. */
-  private static final long PROMPT = TIMEOUT / 2;
+  private static final long PROMPT = Member.RELEASE_TIMEOUT.toNanos() / 2;
 
   /** A fetch that gave records, and how many the member had received by its end. */
   private record Uncommitted(int received, long since) {}

@@ -25,6 +25,7 @@ record MemberPromises(
     FaultTimeline faultTimeline,
     VerdictBuilder findings) {
   private static final long TIMEOUT = Member.SESSION_TIMEOUT.toNanos();
+  private static final long RELEASE_TIMEOUT = Member.RELEASE_TIMEOUT.toNanos();
 
   void check() {
     Map<String, List<InGroup>> stays = new LinkedHashMap<>();
@@ -77,24 +78,27 @@ record MemberPromises(
   }
 
   /**
-   * How long its join, and an unbroken run of heartbeats, keep its place. One that asks for a
-   * release counts once a later one shows that release.
+   * How long its join, and an unbroken run of heartbeats, keep its place. They do so for a release
+   * timeout after the last one at which it owed no release that it still owes.
    */
   private long safeUntil(List<InGroup> stay) {
     if (!(stay.getFirst() instanceof Join join && join.call().isOk())) {
       return Long.MIN_VALUE;
     }
     long safe = join.call().invoked() + TIMEOUT;
+    long owedNothing = join.call().invoked();
     Ask previous = null;
     for (InGroup operation : stay) {
       if (operation instanceof Ask ask
           && ask.call().returned() < safe
           && !ownedKeysIn(ask).isEmpty()) {
         if (ownedKeysIn(ask).stream().allMatch(holding -> holding.revoking().isEmpty())) {
-          safe = Math.max(safe, ask.call().invoked() + TIMEOUT);
+          owedNothing = Math.max(owedNothing, ask.call().invoked());
         } else if (previous != null && hasReleased(previous, ask)) {
-          safe = Math.max(safe, previous.call().invoked() + TIMEOUT);
+          owedNothing = Math.max(owedNothing, previous.call().invoked());
         }
+        safe =
+            Math.max(safe, Math.min(ask.call().invoked() + TIMEOUT, owedNothing + RELEASE_TIMEOUT));
         previous = ask;
       }
     }

@@ -49,26 +49,23 @@ class MemberPromisesTest {
     assertThat(story.broken("")).isEqualTo(wrong ? List.of(Promise.NO_WRONG_ANSWERS) : List.of());
   }
 
-  @Test
-  void heartbeatsDoNotSaveAMemberThatWillNotRelease() {
-    Member member = HistoryBuilder.member(1, KeyRange.ALL);
-    OwnedKeys all = member.ownedKeys().getFirst();
-    story.pass(8);
-    beat(new Member(member.id(), List.of(new OwnedKeys(all.topic(), all.since(), KeySet.ALL))));
+  @ParameterizedTest
+  @CsvSource({"296, true", "304, false"})
+  void heartbeatsSaveAMemberThatDoesNotReleaseForTheReleaseTimeout(int seconds, boolean wrong) {
+    beatFor(seconds, holding(KeySet.ALL, KeySet.ALL));
     story.pass(3);
     deny();
-    assertThat(story.broken("")).isEmpty();
+    assertThat(story.broken("")).isEqualTo(wrong ? List.of(Promise.NO_WRONG_ANSWERS) : List.of());
   }
 
   @ParameterizedTest
   @CsvSource({"true, true", "false, false"})
   void aMemberThatHasReleasedHasAWholeTimeoutForTheNextRelease(boolean released, boolean wrong) {
     KeySet half = KeySet.of(KeyRange.cut(2).getFirst());
-    story.pass(8);
-    beat(holding(KeySet.ALL, half));
+    beatFor(296, holding(KeySet.ALL, half));
     KeySet rest = KeySet.ALL.minus(half);
     beat(HistoryBuilder.token(1, 2), holding(released ? rest : KeySet.ALL, rest));
-    story.pass(3);
+    story.pass(5);
     deny();
     assertThat(story.broken("")).isEqualTo(wrong ? List.of(Promise.NO_WRONG_ANSWERS) : List.of());
   }
@@ -77,7 +74,8 @@ class MemberPromisesTest {
   @CsvSource({
     "4.9, other, true",
     "4.9, b1,    true",
-    "5.1, other, false",
+    "149, other, true",
+    "151, other, false",
     "4.9, ann,   false",
     "4.9, b1 b2, false"
   })
@@ -129,6 +127,13 @@ class MemberPromisesTest {
     Member member = HistoryBuilder.member(1, KeyRange.ALL);
     OwnedKeys all = member.ownedKeys().getFirst();
     return new Member(member.id(), List.of(new OwnedKeys(all.topic(), keys.at(1), revoking)));
+  }
+
+  private void beatFor(int seconds, Member told) {
+    for (int passed = 0; passed < seconds; passed += 8) {
+      story.pass(8);
+      beat(told);
+    }
   }
 
   private void beat(Member told) {

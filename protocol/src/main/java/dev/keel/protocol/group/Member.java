@@ -11,8 +11,14 @@ import org.jspecify.annotations.Nullable;
  * topic that it subscribes to.
  */
 public record Member(MemberId id, List<OwnedKeys> ownedKeys) {
-  /** A member is expired after this long without a heartbeat, or without releasing revoked keys. */
+  /** A member is expired after this long without a heartbeat. */
   public static final Duration SESSION_TIMEOUT = Duration.ofSeconds(10);
+
+  /**
+   * A member is expired once it has gone on fetching for this long while it is asked to release
+   * keys. The time in which it only handles records does not count: its poll interval bounds that.
+   */
+  public static final Duration RELEASE_TIMEOUT = Duration.ofMinutes(5);
 
   /** How often the client library sends its members' heartbeats. */
   public static final Duration HEARTBEAT_PERIOD = SESSION_TIMEOUT.dividedBy(5);

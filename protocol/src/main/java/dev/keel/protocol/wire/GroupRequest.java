@@ -70,10 +70,15 @@ public sealed interface GroupRequest<R> extends VnodeRequest<R> {
    * Asks for a member's current assignment, and counts as a heartbeat.
    *
    * @param recheck asks the coordinator to look first whether the topics have been made again
+   * @param fetching whether it is part of a fetch, so that the member's release timeout runs
    */
   @Tag(302)
-  record Sync(GroupName group, MemberId member, boolean recheck)
-      implements GroupRequest<Assignment> {}
+  record Sync(GroupName group, MemberId member, boolean recheck, boolean fetching)
+      implements GroupRequest<Assignment> {
+    public Sync(GroupName group, MemberId member, boolean recheck) {
+      this(group, member, recheck, false);
+    }
+  }
 
   /** Says that a member is well behind in a topic, so that idle members may be put to work. */
   @Tag(303)

@@ -72,7 +72,12 @@ public sealed interface Request<R>
   /** Keeps alive all of a client's members that it takes this broker to coordinate. */
   @Tag(5)
   record Heartbeat(List<Beat> beats) implements Request<Heartbeat.Behind> {
-    public record Beat(MemberRef memberRef, Generation generation) {}
+    /** {@code fetching} says that the application has polled since the last heartbeat. */
+    public record Beat(MemberRef memberRef, Generation generation, boolean fetching) {
+      public Beat(MemberRef memberRef, Generation generation) {
+        this(memberRef, generation, false);
+      }
+    }
 
     /**
      * The members that should {@link GroupRequest.Sync}. It is only a hint, so it holds no token.

@@ -7,9 +7,11 @@ import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.GroupRequest.Sync;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * Asks the coordinator for one member's assignment, with one request in flight at most. It retries
@@ -19,6 +21,7 @@ final class AssignmentSync {
   private final ClientSession session;
   private final MemberRef memberRef;
   private final Callback<Assignment> onAssignment;
+  private final LongConsumer onConfirmed;
   private final List<Runnable> syncListeners = new ArrayList<>();
   private FencingToken latestToken;
   private int attemptsWithoutProgress;
@@ -29,17 +32,20 @@ final class AssignmentSync {
 
   /**
    * {@code onAssignment} gets each assignment, and a failure only when the member's session has
-   * expired or its access token is refused.
+   * expired or its access token is refused. After an assignment, {@code onConfirmed} gets the time
+   * at which it was asked for.
    */
   AssignmentSync(
       ClientSession session,
       MemberRef memberRef,
       FencingToken token,
-      Callback<Assignment> onAssignment) {
+      Callback<Assignment> onAssignment,
+      LongConsumer onConfirmed) {
     this.session = session;
     this.memberRef = memberRef;
     this.latestToken = token;
     this.onAssignment = onAssignment;
+    this.onConfirmed = onConfirmed;
   }
 
   void request() {
@@ -79,11 +85,15 @@ final class AssignmentSync {
       finishAttempt(waiting);
       return;
     }
+    long sentNanos = session.loop().nanoTime();
     session.call(
         new Sync(memberRef.group(), memberRef.member(), recheck),
         result -> {
           if (!stopped) {
             Callback.of(this::answered, this::failed).complete(result);
+          }
+          if (!stopped && result instanceof Result.Ok) {
+            onConfirmed.accept(sentNanos);
           }
           finishAttempt(waiting);
         });

@@ -65,6 +65,7 @@ final class ConsumerMembership implements ClientSession.Resource, PollDispatcher
 
   void join(Callback<Done> done) {
     joiningOrLeaving = true;
+    long sentNanos = session.loop().nanoTime();
     JoinOperation.run(
         session,
         join,
@@ -82,7 +83,7 @@ final class ConsumerMembership implements ClientSession.Resource, PollDispatcher
                     this::checkPollInterval);
             session.add(this);
             lastPollNanos = session.loop().nanoTime();
-            memberSession.begin();
+            memberSession.begin(sentNanos);
           }
           if (closed) {
             finish(Callback.ignore());
@@ -101,10 +102,23 @@ final class ConsumerMembership implements ClientSession.Resource, PollDispatcher
         && cursor.issuer().member().equals(memberSession.memberRef().member());
   }
 
+  /** Restarts the poll interval, for an application that is working through what it has polled. */
+  void noteProgress() {
+    lastPollNanos = session.loop().nanoTime();
+  }
+
+  @Override
+  public boolean mayHandOut() {
+    return memberSession != null && memberSession.isConfirmed();
+  }
+
   void poll(int max, Duration wait, CancellableCallback<Delivery> done) {
     if (rejoinAtNextPoll) {
       rejoinAtNextPoll = false;
       rejoin();
+    }
+    if (memberSession != null) {
+      memberSession.notePoll();
     }
     dispatcher.poll(
         max,

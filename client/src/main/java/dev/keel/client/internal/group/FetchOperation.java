@@ -228,7 +228,7 @@ final class FetchOperation {
   /** Goes on with the assignment if the token is still good, and otherwise ends the fetch. */
   private void checkToken(boolean recheck, Consumer<Assignment> next) {
     session.call(
-        new Sync(fetch.memberRef().group(), fetch.memberRef().member(), recheck),
+        new Sync(fetch.memberRef().group(), fetch.memberRef().member(), recheck, true),
         Callback.of(
             assignment -> {
               Failure refusal = refusalOf(assignment);

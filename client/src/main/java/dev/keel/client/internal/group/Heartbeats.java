@@ -142,21 +142,35 @@ public final class Heartbeats implements ConnectionPool.Listener {
       if (coordinator == null) {
         findCoordinator(member);
       } else {
-        byCoordinator.computeIfAbsent(coordinator, unused -> new ArrayList<>()).add(member.beat());
+        byCoordinator
+            .computeIfAbsent(coordinator, unused -> new ArrayList<>())
+            .add(member.nextBeat());
       }
     }
     return byCoordinator;
   }
 
   private void send(DiskId coordinator, List<Heartbeat.Beat> beats) {
+    long sentNanos = session.loop().nanoTime();
     session
         .connections()
         .call(
             coordinator,
             new Heartbeat(beats),
             Callback.of(
-                behind -> behind.memberRefs().forEach(this::sync),
+                behind -> answered(beats, behind, sentNanos),
                 failure -> unanswered(coordinator, beats)));
+  }
+
+  private void answered(List<Heartbeat.Beat> beats, Heartbeat.Behind behind, long sentNanos) {
+    Set<MemberRef> unconfirmed = new LinkedHashSet<>(behind.memberRefs());
+    for (Heartbeat.Beat beat : beats) {
+      MemberSession member = members.get(beat.memberRef());
+      if (member != null && !unconfirmed.contains(beat.memberRef())) {
+        member.confirm(sentNanos);
+      }
+    }
+    unconfirmed.forEach(this::sync);
   }
 
   /** The loss of a link is seen to for all its members together. */

@@ -103,6 +103,16 @@ public final class KeelConsumer implements GroupConsumer {
     return ((KeelConsumer) consumer).membership.isCurrent(DecodedCursor.of(cursor));
   }
 
+  /** Whether the consumer can be sure that its session lives. Call it on the loop. */
+  public static boolean isConfirmed(GroupConsumer consumer) {
+    return ((KeelConsumer) consumer).membership.mayHandOut();
+  }
+
+  /** Restarts the consumer's poll interval. Call it on the loop. */
+  public static void noteProgress(GroupConsumer consumer) {
+    ((KeelConsumer) consumer).membership.noteProgress();
+  }
+
   @Override
   public CompletableFuture<Done> leave() {
     return session.submit(membership::finish);

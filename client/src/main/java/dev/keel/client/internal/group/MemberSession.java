@@ -13,6 +13,7 @@ import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.keys.KeySet;
@@ -29,6 +30,13 @@ import org.jspecify.annotations.Nullable;
  * PollDispatcher} reading the keys of the latest assignment.
  */
 final class MemberSession {
+  /**
+   * How long an answered call shows that the session lives, from when it was sent. It is less than
+   * the session timeout, since a new coordinator may take a heartbeat to be up to a period older.
+   */
+  private static final long CONFIRMED_NANOS =
+      Member.SESSION_TIMEOUT.minus(Member.HEARTBEAT_PERIOD).toNanos();
+
   private final ClientSession session;
   private final Heartbeats heartbeats;
   private final PollDispatcher dispatcher;
@@ -40,10 +48,12 @@ final class MemberSession {
   private final MemberCommits commits;
   private Assignment assignment;
 
-  // What each delivery and heartbeat needs of the assignment, without a walk through it.
+  // What each delivery needs of the assignment, without a walk through it.
   private DecodedCursor.Issuer issuer;
-  private Heartbeat.Beat beat;
   private boolean revoking;
+
+  private long confirmedNanos;
+  private boolean fetching;
 
   /** The latest term under which the member's streams were opened. */
   private Term streamTerm;
@@ -62,7 +72,6 @@ final class MemberSession {
     this.memberRef = new MemberRef(group, assignment.member());
     this.assignment = assignment;
     this.issuer = DecodedCursor.Issuer.of(memberRef, assignment.token().generation());
-    this.beat = new Heartbeat.Beat(memberRef, assignment.token().generation());
     this.groupHash = Ring.hashOf(group.value());
     this.revoking = assignment.isRevoking();
     this.streamTerm = token().term();
@@ -73,13 +82,18 @@ final class MemberSession {
             session,
             memberRef,
             assignment.token(),
-            Callback.of(this::applyAssignment, this::syncRefused));
+            Callback.of(this::applyAssignment, this::syncRefused),
+            this::confirm);
     this.commits = new MemberCommits(session, dispatcher, assignmentSync, this);
   }
 
-  void begin() {
+  void begin(long joinSentNanos) {
+    confirmedNanos = joinSentNanos;
     checkVnode(assignment);
     heartbeats.add(this);
+    if (!isConfirmed()) {
+      sync();
+    }
     assignment.topics().forEach(share -> read(share, KeySet.NONE));
     commits.releaseIfDue();
   }
@@ -106,7 +120,31 @@ final class MemberSession {
     return session.vnodeOf(groupHash);
   }
 
-  Heartbeat.Beat beat() {
+  /** Whether the member can be sure that its keys have not passed to another. */
+  boolean isConfirmed() {
+    return session.loop().nanoTime() - confirmedNanos < CONFIRMED_NANOS;
+  }
+
+  /** The coordinator has answered a call of this member that was sent at that time. */
+  void confirm(long sentNanos) {
+    boolean was = isConfirmed();
+    if (sentNanos - confirmedNanos > 0) {
+      confirmedNanos = sentNanos;
+    }
+    if (!isConfirmed()) {
+      sync();
+    } else if (!was) {
+      dispatcher.recheckPoll();
+    }
+  }
+
+  void notePoll() {
+    fetching = true;
+  }
+
+  Heartbeat.Beat nextBeat() {
+    var beat = new Heartbeat.Beat(memberRef, issuer.generation(), fetching);
+    fetching = dispatcher.isPolled();
     return beat;
   }
 
@@ -205,7 +243,6 @@ final class MemberSession {
     Assignment next = old.token().isAfter(answer.token()) ? old : answer;
     assignment = next;
     issuer = DecodedCursor.Issuer.of(memberRef, next.token().generation());
-    beat = new Heartbeat.Beat(memberRef, next.token().generation());
     revoking = next.isRevoking();
     for (int i = 0; i < next.topics().size(); i++) {
       Assignment.TopicAssignment was = old.topics().get(i);

@@ -14,6 +14,9 @@ final class PendingPoll {
   /** How long past its wait a first poll waits for unreachable brokers, before it fails. */
   private static final long GRACE_NANOS = Duration.ofSeconds(8).toNanos();
 
+  /** How long past its wait it lets its streams pass over other keys' records to find its own. */
+  private static final long SCAN_NANOS = Duration.ofSeconds(4).toNanos();
+
   private static final Duration MAX_WAIT = Duration.ofDays(1);
   private static final long ROUNDING_NANOS = (1 << 20) - 1;
 
@@ -37,6 +40,10 @@ final class PendingPoll {
 
   boolean hasWaited(long now) {
     return now - waitsUntilNanos >= 0;
+  }
+
+  boolean hasScannedLongEnough(long now) {
+    return hasWaited(now - SCAN_NANOS);
   }
 
   boolean isOverdue(long now) {

@@ -48,6 +48,11 @@ public final class PollDispatcher {
       return null;
     }
 
+    /** While this is false, polls get no records. Call {@link #recheckPoll} when it turns true. */
+    default boolean mayHandOut() {
+      return true;
+    }
+
     /** A fetcher has halted. Unless the owner can recover, the application must be told. */
     default void halted(PollDispatcher dispatcher, Failure failure) {
       dispatcher.report(failure);
@@ -62,6 +67,7 @@ public final class PollDispatcher {
   private final DeadlineTimer deadlineTimer;
   private final FetchBuffer fetchBuffer = new FetchBuffer();
   private @Nullable PendingPoll poll;
+  private Map<TopicId, StepFunction> positionsAtPoll = Map.of();
   private @Nullable Failure pendingFailure;
   private long recordsBeforeFailure;
   private @Nullable Timer lingerTimer;
@@ -141,6 +147,7 @@ public final class PollDispatcher {
     } else if (poll != null) {
       done.refuse(ErrorCode.CONFLICT, "Wait for one poll to complete before making the next.");
     } else {
+      positionsAtPoll = onceCaughtUp ? Map.of() : positions();
       poll = new PendingPoll(max, loop.nanoTime(), wait, done);
       pollCheck.request();
     }
@@ -149,6 +156,10 @@ public final class PollDispatcher {
   /** Whether the application is waiting in a poll. */
   public boolean isPolled() {
     return poll != null && !poll.isCancelled();
+  }
+
+  public void recheckPoll() {
+    pollCheck.request();
   }
 
   /** Has the waiting poll, or else the next, return without waiting for records. */
@@ -234,15 +245,17 @@ public final class PollDispatcher {
     long now = loop.nanoTime();
     fetchBuffer.take(0);
     lingerOver |= onceCaughtUp || fetchBuffer.records() >= poll.max() || pendingFailure != null;
-    if (pendingFailure != null && (recordsBeforeFailure <= 0 || fetchBuffer.records() == 0)) {
+    boolean hasRecords = fetchBuffer.records() > 0 && owner.mayHandOut();
+    if (pendingFailure != null && (recordsBeforeFailure <= 0 || !hasRecords)) {
       Failure failure = pendingFailure;
       pendingFailure = null;
       resume();
       answer(poll, Result.failed(failure));
-    } else if ((lingerOver && fetchBuffer.records() > 0)
+    } else if ((lingerOver && hasRecords)
         || interrupted
-        || (poll.hasWaited(now) && onceCaughtUp)) {
-      handOut(poll);
+        || (poll.hasWaited(now) && onceCaughtUp)
+        || (poll.hasScannedLongEnough(now) && hasAdvancedInPoll())) {
+      handOut(poll, hasRecords ? poll.max() : 0);
     } else if (poll.isOverdue(now)) {
       answer(poll, Result.failed(RecordStream.SOURCE_UNREACHABLE));
     } else {
@@ -250,11 +263,21 @@ public final class PollDispatcher {
     }
   }
 
-  private void handOut(PendingPoll waiting) {
+  /** A long history of other keys moves the cursor and brings no record, which is no failure. */
+  private boolean hasAdvancedInPoll() {
+    return positions().entrySet().stream()
+        .anyMatch(
+            topic ->
+                topic
+                    .getValue()
+                    .exceeds(positionsAtPoll.getOrDefault(topic.getKey(), StepFunction.NONE)));
+  }
+
+  private void handOut(PendingPoll waiting, int max) {
     List<TopicFetcher> fetchers = fetchBuffer.fetchers();
     ConsumedPosition[] before = new ConsumedPosition[fetchers.size()];
     Arrays.setAll(before, i -> fetchers.get(i).consumedPosition());
-    List<ReadRecord> records = fetchBuffer.take(waiting.max());
+    List<ReadRecord> records = fetchBuffer.take(max);
     recordsBeforeFailure -= records.size();
     answer(waiting, Result.ok(records));
     if (!waiting.isCancelled()) {

@@ -21,11 +21,18 @@ final class KeyedDispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(Subscriber.class);
   private static final Duration FIRST_BACKOFF = Duration.ofMillis(100);
   private static final int MAX_DOUBLINGS = 5;
+  private static final Duration HOLD_CHECK_PERIOD = Duration.ofMillis(50);
 
   /** The subscription, which hears of each record once. */
   interface Owner {
     /** Whether a delivery's records may still be handled here. */
     boolean wants(OpenDelivery delivery);
+
+    /** While this is false, wanted records wait. */
+    boolean mayBegin();
+
+    /** A record has used up one of its attempts, and is that much nearer the dead-letter topic. */
+    void progressed();
 
     /** The record has been handled, stored in the dead-letter topic, or dropped as unwanted. */
     void finished(ReadRecord record, Duration queued);
@@ -54,6 +61,7 @@ final class KeyedDispatcher {
   private final Map<Key, KeyQueue> queues = new HashMap<>();
   private final Deque<KeyQueue> ready = new ArrayDeque<>();
   private int idleHandlers;
+  private boolean holding;
 
   KeyedDispatcher(
       LoopContinuations continuations,
@@ -81,15 +89,34 @@ final class KeyedDispatcher {
 
   private void dispatch() {
     while (idleHandlers > 0 && !ready.isEmpty()) {
+      boolean wanted = owner.wants(ready.getFirst().tasks.getFirst().delivery());
+      if (wanted && !owner.mayBegin()) {
+        hold();
+        return;
+      }
       KeyQueue queue = ready.removeFirst();
       if (queue.failures == 0) {
         queue.firstAttemptNanos = continuations.loop().nanoTime();
       }
-      if (owner.wants(queue.tasks.getFirst().delivery())) {
+      if (wanted) {
         attempt(queue);
       } else {
         removeFirst(queue);
       }
+    }
+  }
+
+  private void hold() {
+    if (!holding) {
+      holding = true;
+      continuations
+          .loop()
+          .schedule(
+              HOLD_CHECK_PERIOD,
+              () -> {
+                holding = false;
+                dispatch();
+              });
     }
   }
 
@@ -119,6 +146,9 @@ final class KeyedDispatcher {
           record.id(),
           record.topic(),
           thrown);
+    }
+    if (deadLetters != null && queue.failures <= deadLetters.policy().attempts()) {
+      owner.progressed();
     }
     if (deadLetters == null
         || queue.failures < deadLetters.policy().attempts()

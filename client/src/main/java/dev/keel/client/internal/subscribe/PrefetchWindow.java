@@ -5,9 +5,9 @@ import java.time.Duration;
 import java.util.Map;
 
 /**
- * Limits how many records a subscription has polled and not handled. They must all be handled
- * within the few seconds that a rebalance allows, so the limit follows the time for which records
- * queue: thousands for a quick handler, and a few for a slow one.
+ * Limits how many records a subscription has polled and not handled. A rebalance waits until they
+ * are all handled, so the limit follows the time for which records queue: thousands for a quick
+ * handler, and a few for a slow one.
  */
 final class PrefetchWindow {
   private static final int MAX_RECORDS = 10_000;

@@ -21,6 +21,12 @@ public interface SubscriptionMember {
   /** Whether the member still has the session in which it was given this cursor. */
   boolean isCurrent(Cursor cursor);
 
+  /** Whether the member can be sure that its keys have not passed to another. */
+  boolean isConfirmed();
+
+  /** Restarts the member's poll interval, as a poll does. */
+  void noteProgress();
+
   static SubscriptionMember of(GroupConsumer consumer) {
     return new SubscriptionMember() {
       @Override
@@ -46,6 +52,16 @@ public interface SubscriptionMember {
       @Override
       public boolean isCurrent(Cursor cursor) {
         return KeelConsumer.isCurrent(consumer, cursor);
+      }
+
+      @Override
+      public boolean isConfirmed() {
+        return KeelConsumer.isConfirmed(consumer);
+      }
+
+      @Override
+      public void noteProgress() {
+        KeelConsumer.noteProgress(consumer);
       }
     };
   }

@@ -75,7 +75,19 @@ final class SubscriptionPoller implements KeyedDispatcher.Owner {
   }
 
   @Override
+  public boolean mayBegin() {
+    return member.isConfirmed();
+  }
+
+  /** One key's records may take longer than a poll interval in all, though each is quick. */
+  @Override
+  public void progressed() {
+    member.noteProgress();
+  }
+
+  @Override
   public void finished(ReadRecord record, Duration queued) {
+    progressed();
     window.remove(record, queued);
     progressCheck.request();
   }

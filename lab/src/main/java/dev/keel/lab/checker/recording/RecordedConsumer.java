@@ -99,6 +99,14 @@ public final class RecordedConsumer {
     return KeelConsumer.isCurrent(consumer, delivery.cursor());
   }
 
+  public boolean isConfirmed() {
+    return KeelConsumer.isConfirmed(consumer);
+  }
+
+  public void noteProgress() {
+    KeelConsumer.noteProgress(consumer);
+  }
+
   /** The delivery behind the last poll's result, as the library gave it. */
   public Delivery lastDelivery() {
     return requireNonNull(lastDelivery);

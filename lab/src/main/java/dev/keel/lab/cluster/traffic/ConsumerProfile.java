@@ -42,6 +42,15 @@ record ConsumerProfile(TrafficContext context, RandomChoices random) {
     };
   }
 
+  /** Now and then a batch takes longer than a session timeout, which must cost nothing. */
+  boolean isSlow(PollResult received) {
+    return !context.calm && !received.events().isEmpty() && random.oneIn(100);
+  }
+
+  Duration slowBatchTime() {
+    return random.millis(15_000, 20_000);
+  }
+
   boolean quits() {
     return !context.calm && random.oneIn(context.mix.pollsInAStay());
   }

@@ -48,7 +48,11 @@ final class LibraryMember {
 
   private void handle(RecordedConsumer member, Result<PollResult> result) {
     if (result instanceof Result.Ok<PollResult>(var received)) {
-      take(member, received);
+      if (profile.isSlow(received)) {
+        clientProcess.loop.schedule(profile.slowBatchTime(), () -> take(member, received));
+      } else {
+        take(member, received);
+      }
     } else if (ConsumerProfile.hasFailed(result, ErrorCode.CURSOR_EXPIRED)) {
       clientProcess.then(member.skipExpired(), skipped -> step(member), () -> step(member));
     } else {

@@ -133,6 +133,16 @@ final class SubscribedMember implements SubscriptionMember {
     return current;
   }
 
+  @Override
+  public boolean isConfirmed() {
+    return consumer.isConfirmed();
+  }
+
+  @Override
+  public void noteProgress() {
+    consumer.noteProgress();
+  }
+
   private Delivery take(PollResult result) {
     Delivery delivery = consumer.lastDelivery();
     if (delivery.restarted()) {
@@ -172,13 +182,13 @@ final class SubscribedMember implements SubscriptionMember {
     return attempt;
   }
 
-  /** Now and then longer than a rebalance waits, so that the member loses its session. */
+  /** Now and then longer than a session timeout, which must not cost the member its place. */
   private Duration handlingTime() {
     RandomChoices random = clientProcess.random;
     if (context.calm || !random.oneIn(30)) {
       return random.micros(1, 500);
     }
-    return random.oneIn(5) ? random.millis(11_000, 15_000) : random.millis(10, 1_000);
+    return random.oneIn(5) ? random.millis(11_000, 20_000) : random.millis(10, 1_000);
   }
 
   private TopicKey keyOf(ReadRecord record) {

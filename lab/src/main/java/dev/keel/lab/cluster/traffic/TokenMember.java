@@ -7,7 +7,9 @@ import dev.keel.lab.checker.AppRecord;
 import dev.keel.lab.checker.recording.PollResult;
 import dev.keel.lab.checker.recording.RecordedMember;
 import dev.keel.protocol.group.FencingToken;
+import dev.keel.protocol.group.Member;
 import dev.keel.protocol.result.Result;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -110,8 +112,13 @@ final class TokenMember {
     if (result instanceof Result.Ok<PollResult>(var received)) {
       take(received);
       owesCommit = profile.commits(received, unbilled);
-      clientProcess.rest(
-          handled != null && profile.commitsBehind(received) ? this::commitHandled : this::step);
+      Runnable next =
+          handled != null && profile.commitsBehind(received) ? this::commitHandled : this::step;
+      if (profile.isSlow(received)) {
+        work(profile.slowBatchTime(), next);
+      } else {
+        clientProcess.rest(next);
+      }
     } else if (last != null && ConsumerProfile.hasFailed(result, ErrorCode.NOT_OWNER)) {
       quit();
     } else if (ConsumerProfile.hasFailed(result, ErrorCode.CURSOR_EXPIRED)) {
@@ -121,6 +128,19 @@ final class TokenMember {
           this::handle);
     } else {
       refresh();
+    }
+  }
+
+  /** Sends nothing but heartbeats for that long. */
+  private void work(Duration left, Runnable next) {
+    if (left.isPositive()) {
+      clientProcess.loop.schedule(
+          Member.HEARTBEAT_PERIOD,
+          () ->
+              clientProcess.then(
+                  member.heartbeat(), answer -> work(left.minus(Member.HEARTBEAT_PERIOD), next)));
+    } else {
+      next.run();
     }
   }
 

@@ -182,6 +182,28 @@ class SubscriptionTest {
   }
 
   @Test
+  void aKeysBacklogMayTakeLongerThanThePollInterval() {
+    String[] backlog = IntStream.range(0, 16).mapToObj(i -> "a" + i).toArray(String[]::new);
+    cluster.publish("arrivals", backlog);
+    subscribe(impatientClient(), DEFAULT, taking(worker, Duration.ofSeconds(4)));
+    cluster.runFor(Duration.ofSeconds(70));
+
+    assertThat(attempts).containsExactly(backlog);
+    assertThat(uncommitted()).isEmpty();
+  }
+
+  @Test
+  void soMayTheAttemptsBeforeTheDeadLetterTopic() {
+    cluster.createTopic("dead");
+    cluster.publish("arrivals", "a1");
+    subscribe(impatientClient(), DEFAULT.withDeadLetter("dead", 30), failingOn("a1"));
+    cluster.runFor(Duration.ofMinutes(2));
+
+    assertThat(attempts).hasSize(30);
+    assertThat(uncommitted()).isEmpty();
+  }
+
+  @Test
   void aConsumerThatStopsPollingLeavesUntilItsNextPoll() {
     cluster.publish("arrivals", "a1");
     GroupConsumer member =

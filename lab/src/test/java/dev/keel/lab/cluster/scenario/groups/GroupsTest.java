@@ -320,20 +320,6 @@ class GroupsTest {
   }
 
   @Test
-  void aMemberThatWillNotReleaseLosesItsPlace() {
-    var stubborn = join(Start.EARLIEST);
-    var waiting = biller();
-
-    for (int second = 0; second < 9; second++) {
-      cluster.runFor(Duration.ofSeconds(1));
-      heartbeat(stubborn);
-    }
-    cluster.runFor(Duration.ofSeconds(2));
-
-    assertThat(keysOf(waiting.assignment())).isEqualTo(KeySet.ALL);
-  }
-
-  @Test
   void membersComeAndGoWithNothingDeliveredTwice() {
     var feeds = KeyedLoad.trickle(cluster, "arrivals");
     var staying = biller();

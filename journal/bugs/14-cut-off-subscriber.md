@@ -1,0 +1,11 @@
+# 14. A subscriber that was cut off handled its old keys for minutes, beside their new holder
+
+**Showed:** With a backlog, the expired member began 19,067 of 20,000 records after the takeover.
+
+**Cause:** The client had no session timeout of its own. It handed out its whole buffer until a coordinator said `UNKNOWN_MEMBER`.
+
+**Fix:** `MemberSession` notes when its last answered heartbeat or sync was sent. From 8 s after that, polls give no record and a subscription begins no handler, until the coordinator answers again. That is under the 8.5 s which a new coordinator allows. It is a timeout, so it is no fence: commits remain that.
+
+**Test:** `CutOffSubscriberTest`.
+
+**Cost:** A member whose coordinator does not answer for 6 to 8 s gets no records meanwhile, even by permit.

@@ -1,0 +1,11 @@
+# 16. A burst of one key got a healthy subscriber expelled, and the key was handled in two places
+
+**Showed:** 209 records were handled twice, and 208 out of order.
+
+**Cause:** Half a second's work for 64 handlers is 32 s for one key, and a release had 10 s. The expelled member was not told.
+
+**Fix:** That of [bug 15](15-rebalance-livelock.md). The coordinator also notifies a member that it removes.
+
+**Test:** `BusyKeyRebalanceTest`, `SubscriptionTest.aKeysBacklogMayTakeLongerThanThePollInterval`.
+
+**Cost:** The rebalance waits for the burst.
