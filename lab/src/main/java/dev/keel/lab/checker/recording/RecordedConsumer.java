@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.client.Delivery;
 import dev.keel.client.GroupConsumer;
 import dev.keel.client.internal.InternalClient;
+import dev.keel.client.internal.group.GroupCalls;
 import dev.keel.client.internal.group.KeelConsumer;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
@@ -18,6 +19,7 @@ import dev.keel.lab.checker.Operation.Leave;
 import dev.keel.lab.checker.Operation.Skip;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import java.time.Duration;
@@ -92,6 +94,23 @@ public final class RecordedConsumer {
 
   public CompletableFuture<Result<Done>> leave() {
     return recorder.record(name, consumer::leave, (call, done) -> new Leave(call, group));
+  }
+
+  /**
+   * Ends the session of the last delivery from outside, as an operator can. The history has that as
+   * a leave with no answer, since the consumer learns of it only later.
+   */
+  public CompletableFuture<Result<Done>> expelThrough(GroupCalls calls) {
+    var issuer = requireNonNull(DecodedCursor.of(lastDelivery().cursor()).issuer());
+    Failure unseen = Failure.unknown(ErrorCode.UNAVAILABLE, "The answer went to another client.");
+    return recorder.record(
+        name,
+        () ->
+            calls
+                .leave(new MemberRef(issuer.group(), issuer.member()))
+                .exceptionally(thrown -> Done.DONE)
+                .thenCompose(done -> CompletableFuture.<Done>failedFuture(unseen.toException())),
+        (call, done) -> new Leave(call, group));
   }
 
   /** Whether the member still has the session that gave this delivery. Call it on the loop. */

@@ -14,6 +14,7 @@ import dev.keel.lab.checker.TopicKey;
 import dev.keel.lab.checker.recording.PollResult;
 import dev.keel.lab.checker.recording.RecordedConsumer;
 import dev.keel.protocol.Invariant;
+import dev.keel.protocol.group.Member;
 import dev.keel.protocol.result.Result;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -167,8 +168,12 @@ final class SubscribedMember implements SubscriptionMember {
     RandomChoices random = clientProcess.random;
     boolean fails = !context.calm && random.oneIn(50);
     CompletableFuture<Done> attempt = new CompletableFuture<>();
+    Duration time = handlingTime();
+    if (time.compareTo(Member.SESSION_TIMEOUT) > 0 && random.oneIn(2)) {
+      clientProcess.loop.schedule(Member.SESSION_TIMEOUT.dividedBy(2), this::expel);
+    }
     clientProcess.loop.schedule(
-        handlingTime(),
+        time,
         () -> {
           running.remove(key);
           context.reach(fails ? HandlerCase.RETRIED : HandlerCase.HANDLED);
@@ -180,6 +185,13 @@ final class SubscribedMember implements SubscriptionMember {
           }
         });
     return attempt;
+  }
+
+  /** So the subscription loses its session with records in hand. */
+  private void expel() {
+    if (!left && !context.calm) {
+      clientProcess.abandon(consumer.expelThrough(clientProcess.keel.groupCalls()));
+    }
   }
 
   /** Now and then longer than a session timeout, which must not cost the member its place. */
