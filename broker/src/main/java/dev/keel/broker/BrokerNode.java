@@ -42,6 +42,8 @@ public final class BrokerNode {
       Failure.refused(
           ErrorCode.NOT_INITIALIZED,
           "This broker has found no cluster yet: run 'keel cluster init' if there is none, or else check --seeds and that most brokers are up.");
+  private static final Failure OFF_ROSTER =
+      Failure.refused(ErrorCode.UNAVAILABLE, "This broker is not on the roster: its log says why.");
   private static final Failure STOPPING =
       Failure.refused(ErrorCode.UNAVAILABLE, "This broker is stopping: try the others.");
 
@@ -73,6 +75,7 @@ public final class BrokerNode {
   private final LoopLocal<DataPlane> data;
   private final HealthMonitor healthMonitor;
   private volatile @Nullable ClusterMap map;
+  private volatile boolean onRoster;
   private volatile boolean inMinority;
   private volatile boolean stopping;
 
@@ -232,7 +235,10 @@ public final class BrokerNode {
     if (map == null) {
       return Optional.of(NO_VIEW);
     }
-    return inMinority ? Optional.of(Failure.MINORITY) : Optional.empty();
+    if (inMinority) {
+      return Optional.of(Failure.MINORITY);
+    }
+    return onRoster ? Optional.empty() : Optional.of(OFF_ROSTER);
   }
 
   private Storage recover(Host host, Disk disk, BrokerSettings settings, RandomGenerator random) {
@@ -262,6 +268,7 @@ public final class BrokerNode {
   private void publishViewToDataPlane(ClusterView view) {
     inMinority = view.inMinority();
     map = view.map();
+    onRoster = view.map().broker(directory.identity().disk()).isPresent();
     dataLoop.execute(() -> data.get().update(view));
   }
 }

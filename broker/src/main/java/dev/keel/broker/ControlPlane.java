@@ -243,7 +243,10 @@ final class ControlPlane implements RpcHandler {
   public void onNotice(ServerConnection caller, Notice notice) {
     DiskId from = caller.broker();
     if (from != null && notice instanceof Notice.Raft(var group, var message)) {
-      raft.receive(from, group, message);
+      if (mayBeReplica(from)) {
+        membership.connections().heardFrom(from);
+        raft.receive(from, group, message);
+      }
     } else if (notice instanceof Notice.Watch(DiskId peer)) {
       watcher.subscribe(caller, peer);
     }
@@ -256,6 +259,11 @@ final class ControlPlane implements RpcHandler {
 
   private <R> void handle(ClusterRequest<R> request, Callback<?> done) {
     membership.handle(request, request.replyTo(done));
+  }
+
+  /** A broker that was left out of a restore is in no map, and has later terms and longer logs. */
+  private boolean mayBeReplica(DiskId disk) {
+    return view == null || view.map().broker(disk).isPresent() || view.map().hasReplicaOn(disk);
   }
 
   private <R> void relay(Relay<R> relay, Callback<?> done) {

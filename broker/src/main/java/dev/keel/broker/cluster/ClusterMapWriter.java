@@ -26,6 +26,7 @@ import dev.keel.runtime.Deferred;
 import dev.keel.runtime.Loop;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,30 +88,44 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
   }
 
   /**
-   * A broker id passes to a new disk only if the old disk is not up in gossip, and does not answer
-   * a ping either: a leader that has just started may not have heard of it yet.
+   * A broker's entry changes its disk or its address only if the process that it names does not
+   * answer a ping: a leader that has just started may not have heard of it by gossip yet.
    */
-  void register(Broker broker, Callback<ClusterMap> done) {
+  void register(ClusterRequest.Register request, Callback<ClusterMap> done) {
     ClusterMap map = mapStore.current();
     if (map == null || leadership == null) {
       done.fail(notLeader());
       return;
     }
-    Broker previous = RootState.otherDiskWithIdOf(broker, map).orElse(null);
-    if (previous == null) {
-      propose(map, new RootCommand.RegisterBroker(broker, null), done);
+    Broker broker = request.broker();
+    Broker holder = map.brokerNamed(broker.id()).orElse(null);
+    boolean sameDisk = holder == null || holder.disk().equals(broker.disk());
+    var command =
+        new RootCommand.RegisterBroker(
+            broker, holder == null || sameDisk ? null : holder.disk(), request.startEpoch());
+    if (holder == null || (sameDisk && holder.address().equals(broker.address()))) {
+      propose(map, command, done);
       return;
     }
-    gossipMessenger.ping(
-        previous,
-        PING_TIMEOUT,
-        reached -> {
-          if (reached || members.isUp(previous.disk())) {
-            done.fail(RootState.idTaken(broker));
+    Consumer<Boolean> decide =
+        running -> {
+          Failure refusal =
+              running
+                  ? RootState.idTaken(holder)
+                  : sameDisk
+                      ? null
+                      : DiskReplacement.refusalOf(request, holder, map, members::isUp);
+          if (refusal != null) {
+            done.fail(refusal);
           } else {
-            propose(map, new RootCommand.RegisterBroker(broker, previous.disk()), done);
+            propose(map, command, done);
           }
-        });
+        };
+    if (holder.equals(members.self().broker())) {
+      decide.accept(true);
+    } else {
+      gossipMessenger.findOtherProcess(holder, PING_TIMEOUT, decide);
+    }
   }
 
   void raiseFeatureLevel(int level, Callback<ClusterMap> done) {

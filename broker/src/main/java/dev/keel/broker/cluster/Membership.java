@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.broker.access.AccessListStore;
 import dev.keel.broker.cluster.bootstrap.BrokerRegistration;
 import dev.keel.broker.cluster.bootstrap.ClusterInitializer;
+import dev.keel.broker.cluster.bootstrap.RollbackWitness;
+import dev.keel.broker.cluster.bootstrap.RunningCopyCheck;
 import dev.keel.broker.cluster.bootstrap.StartupRollbackCheck;
 import dev.keel.broker.cluster.map.ClusterMapStore;
 import dev.keel.broker.cluster.map.RootCommand;
@@ -28,6 +30,7 @@ import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerCondition;
+import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
@@ -71,6 +74,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Membership {
   private static final Duration ROUND = Duration.ofMillis(200);
+  private static final Failure STARTING =
+      Failure.refused(ErrorCode.UNAVAILABLE, "This broker is still starting.");
 
   /**
    * Where this broker is, and where it looks for others.
@@ -90,6 +95,7 @@ public final class Membership {
   public record LocalDisk(
       DiskIdentity identity, Disk disk, Loop diskLoop, WatermarkTracker watermarkTracker) {}
 
+  private final DiskIdentity identity;
   private final WatermarkTracker watermarkTracker;
   private final MemberList members;
   private final ClusterMapStore mapStore;
@@ -100,6 +106,8 @@ public final class Membership {
   private final MinorityDetector minorityDetector;
   private final MajorityProof proof;
   private final MajoritySampler sampler;
+  private final RunningCopyCheck copyCheck;
+  private final RollbackWitness witness;
   private final StartupRollbackCheck rollbackCheck;
   private final AntiEntropy antiEntropy;
   private final ClusterInitializer initializer;
@@ -112,8 +120,8 @@ public final class Membership {
   /**
    * Begins to gossip.
    *
-   * @param onWrongCluster is called once if the seeds belong to another cluster than the data
-   *     directory, or if the cluster reaches a feature level that this build cannot speak
+   * @param onMustStop is called if this broker cannot go on: its seeds are of another cluster, its
+   *     disk or id is in use, a restore left it out, or its build lacks the cluster's feature level
    * @param onRollback is called once if a peer has seen a flush watermark that the disk no longer
    *     reaches
    */
@@ -125,9 +133,9 @@ public final class Membership {
       VersionRange featureLevels,
       AccessListStore accessList,
       MajorityProof proof,
-      Consumer<Failure> onWrongCluster,
+      Consumer<Failure> onMustStop,
       Consumer<String> onRollback) {
-    DiskIdentity identity = localDisk.identity();
+    identity = localDisk.identity();
     watermarkTracker = localDisk.watermarkTracker();
     members = new MemberList(firstMemberState(identity, addresses, featureLevels));
     mapStore = new ClusterMapStore(identity, localDisk.disk(), loop, localDisk.diskLoop());
@@ -140,33 +148,36 @@ public final class Membership {
             watermarkTracker.controlWatermarks(),
             PeerDirectory.of(this::view));
     var calls = new TimedCalls(loop, connections);
-    gossipMessenger = new GossipMessenger(members, mapStore, accessList, calls);
+    gossipMessenger =
+        new GossipMessenger(
+            members, mapStore, accessList, calls, addresses.seeds(), identity.history());
     var rosterPeers = new RosterPeers(members, mapStore);
     minorityDetector = new MinorityDetector(loop, members, rosterPeers, gossipMessenger);
     this.proof = proof;
     sampler = new MajoritySampler(loop, ROUND, rosterPeers, gossipMessenger, proof);
+    copyCheck =
+        new RunningCopyCheck(loop, members.self().broker(), rosterPeers, gossipMessenger, calls);
+    witness = new RollbackWitness(watermarkTracker, mapStore);
     rollbackCheck =
-        new StartupRollbackCheck(loop, identity, members, rosterPeers, calls, onRollback);
+        new StartupRollbackCheck(
+            loop, identity, members, rosterPeers, witness, calls, onRollback, onMustStop);
     viewPublisher =
         new ClusterViewPublisher(loop, members, mapStore, minorityDetector, rollbackCheck);
     prober = new SwimProber(loop, members, gossipMessenger, calls, minorityDetector::noteProbe);
     antiEntropy =
-        new AntiEntropy(
-            loop, members, mapStore, gossipMessenger, addresses.seeds(), onWrongCluster);
+        new AntiEntropy(loop, members, mapStore, gossipMessenger, addresses.seeds(), onMustStop);
     initializer =
         new ClusterInitializer(
             loop, members, mapStore, gossipMessenger, connections, addresses.seeds());
     mapWriter = new ClusterMapWriter(loop, members, mapStore, accessList, gossipMessenger);
-    registration = new BrokerRegistration(members, mapStore, connections);
-
-    new GossipBroadcaster(loop, members, gossipMessenger).start();
+    registration =
+        new BrokerRegistration(members, mapStore, connections, gossipMessenger, onMustStop);
     mapStore.onChange(() -> members.announce(false));
     mapStore.onChange(minorityDetector::rosterChanged);
-    mapStore.onChange(() -> checkFeatureLevel(onWrongCluster));
+    mapStore.onChange(() -> checkFeatureLevel(onMustStop));
     minorityDetector.onChange(() -> declare(declared));
     rollbackCheck.whenPassed(watermarkTracker::beginPublishing);
-    loop.defer(this::runRound);
-    loop.everyAligned(ROUND, this::runRound);
+    copyCheck.run(identity.map(), Callback.of(passed -> beginToGossip(loop), onMustStop));
   }
 
   /** An immutable snapshot, which any loop may keep; or null until this broker has a cluster. */
@@ -263,10 +274,10 @@ public final class Membership {
                           view ->
                               Routes.in(
                                   view, members::leaderOf, routes.hashes(), routes.brokers())));
-      case PullMap pull -> pull.replyTo(done).complete(initializedView().map(ClusterView::map));
+      case PullMap pull -> giveMap(pull, pull.replyTo(done));
       case ClusterRequest.RaiseFeatureLevel raise ->
           mapWriter.raiseFeatureLevel(raise.level(), raise.replyTo(done));
-      case Register register -> mapWriter.register(register.broker(), register.replyTo(done));
+      case Register register -> mapWriter.register(register, register.replyTo(done));
       case ClusterRequest.ReadMap read -> mapWriter.readMap(read.replyTo(done));
       case ClusterRequest.SetDeparture order -> mapWriter.setDeparture(order, order.replyTo(done));
       case ClusterRequest.CreateAccessToken create ->
@@ -275,13 +286,24 @@ public final class Membership {
           mapWriter.revokeToken(revoke, revoke.replyTo(done));
       case ClusterRequest.ListAccessTokens list ->
           mapWriter.listTokens(list.after(), list.replyTo(done));
+      case Ping ping when !copyCheck.hasPassed() -> done.fail(STARTING);
+      case Exchange exchange when !copyCheck.hasPassed() -> done.fail(STARTING);
       case Ping ping -> ping.replyTo(done).complete(gossipMessenger.answerPing(ping.gossip()));
       case Exchange exchange ->
           exchange.replyTo(done).complete(gossipMessenger.answerExchange(exchange.gossip()));
       case GetWatermarks getWatermarks ->
           answerWatermarks(getWatermarks, getWatermarks.replyTo(done));
+      case ClusterRequest.CheckDisk check -> answerCheck(check, check.replyTo(done));
+      case Probe probe when !copyCheck.hasPassed() -> done.fail(STARTING);
       case Probe probe -> prober.probeForAnother(probe.target(), probe.replyTo(done));
     }
+  }
+
+  private void beginToGossip(Loop loop) {
+    new GossipBroadcaster(loop, members, gossipMessenger).start();
+    rollbackCheck.start();
+    loop.defer(this::runRound);
+    loop.everyAligned(ROUND, this::runRound);
   }
 
   private void checkFeatureLevel(Consumer<Failure> onUnsupported) {
@@ -305,15 +327,43 @@ public final class Membership {
     rollbackCheck.askRemainingPeers();
     // A rolled-back disk must not take its broker id back from its successor.
     if (rollbackCheck.hasPassed()) {
-      registration.registerIfNeeded();
+      registration.registerIfNeeded(identity.isEmpty(), rollbackCheck.startEpoch());
     }
   }
 
-  /** A broker that has no cluster answers too: it may be one whose disk was wiped. */
-  private void answerWatermarks(GetWatermarks request, Callback<GetWatermarks.PeerView> done) {
-    if (mapStore.cluster() != null && !request.cluster().equals(mapStore.cluster())) {
+  /** A broker that has not passed its check may have been left out of a restore. */
+  private void giveMap(PullMap request, Callback<ClusterMap> done) {
+    if (!rollbackCheck.hasPassed()) {
+      done.fail(STARTING);
+      return;
+    }
+    witness.examine(
+        request.history(),
+        behind ->
+            done.complete(
+                behind
+                    ? Result.refused(ErrorCode.WRONG_CLUSTER, "The caller's disk is an old copy.")
+                    : initializedView().map(ClusterView::map)));
+  }
+
+  private void answerCheck(
+      ClusterRequest.CheckDisk request, Callback<ClusterRequest.CheckDisk.Verdict> done) {
+    if (!refusesCluster(request.cluster(), done)) {
+      rollbackCheck.answer(request.history(), mapStore.epoch(), done::ok);
+    }
+  }
+
+  /** A broker that has no cluster refuses none: it may be one whose disk was wiped. */
+  private boolean refusesCluster(ClusterId cluster, Callback<?> done) {
+    boolean foreign = mapStore.cluster() != null && !cluster.equals(mapStore.cluster());
+    if (foreign) {
       done.refuse(ErrorCode.WRONG_CLUSTER, "This broker is of cluster " + mapStore.cluster() + ".");
-    } else {
+    }
+    return foreign;
+  }
+
+  private void answerWatermarks(GetWatermarks request, Callback<GetWatermarks.PeerView> done) {
+    if (!refusesCluster(request.cluster(), done)) {
       watermarkTracker.watermarksOf(
           request.disk(),
           watermarks ->

@@ -4,6 +4,7 @@ import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.BootHistory;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.codec.Codec;
@@ -25,8 +26,6 @@ public record DiskIdentity(
   static final SingleRecordFile<DiskIdentity> FILE =
       new SingleRecordFile<>("identity", 3, Codec.of(DiskIdentity.class));
 
-  private static final int MAX_PAST_BOOTS = 256;
-
   /** More than a peer keeps watermarks for. */
   private static final int RECENT_BOOTS = 4;
 
@@ -40,22 +39,18 @@ public record DiskIdentity(
     return past.isEmpty();
   }
 
-  /**
-   * Whether this disk has lost writes that a peer saw flushed. A watermark is compared with the end
-   * of its own boot, so a restored backup cannot hide by writing on until it has as many units.
-   */
+  public DiskHistory history() {
+    return new DiskHistory(disk, boot, past);
+  }
+
+  /** Whether this disk has lost writes that a peer saw flushed. */
   public boolean isBehind(FlushWatermark seen) {
-    if (seen.boot().equals(boot)) {
-      return false;
-    }
-    for (FlushWatermark end : past) {
-      if (end.boot().equals(seen.boot())) {
-        return end.units() < seen.units();
-      }
-    }
-    boolean forgotten =
-        past.size() == MAX_PAST_BOOTS && seen.boot().value() < past.getFirst().boot().value();
-    return !forgotten || past.getFirst().units() < seen.units();
+    return history().isBehind(seen);
+  }
+
+  /** Whether this boot found nothing in the journal: no vote, no Raft entry and no record. */
+  public boolean isEmpty() {
+    return isNew() || past.getLast().units() == 0;
   }
 
   public BootHistory recentBoots() {
@@ -81,7 +76,7 @@ public record DiskIdentity(
   DiskIdentity next(long units, RandomGenerator random) {
     List<FlushWatermark> ends =
         Stream.concat(past.stream(), Stream.of(new FlushWatermark(disk, boot, units)))
-            .skip(past.size() == MAX_PAST_BOOTS ? 1 : 0)
+            .skip(past.size() == DiskHistory.MAX_PAST_BOOTS ? 1 : 0)
             .toList();
     return new DiskIdentity(disk, broker, bootAfter(boot, random), map, ends);
   }

@@ -3,20 +3,23 @@ package dev.keel.broker.liveness;
 import dev.keel.broker.liveness.gossip.GossipMessenger;
 import dev.keel.broker.liveness.gossip.MemberList;
 import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out whether this broker is in a minority, by pinging a sample of the roster. Only if the
- * sample is nearly even does it ping everybody. It does either only when the probes or gossip give
- * cause. A broker that is in a minority counts again once one of the missing has answered, or if it
- * asked only a sample and gossip disagrees.
+ * Finds out whether this broker is in a minority, or in the half that lacks the root, by pinging a
+ * sample of the roster. Only if the sample is nearly even does it ping everybody. It does either
+ * only when the probes or gossip give cause. A broker that is in a minority counts again once one
+ * of the missing has answered, or if it asked only a sample and gossip disagrees.
  */
 public final class MinorityDetector {
   private static final Duration PATIENCE = Duration.ofMillis(700);
@@ -39,8 +42,10 @@ public final class MinorityDetector {
   /** One asking of a sample, or of everybody. It ends as soon as enough have answered. */
   private final class Count {
     private final List<Broker> silent = new ArrayList<>();
+    private final Set<BrokerId> answered = new HashSet<>();
     private final boolean decisive = gracePeriod.isOver();
     private boolean sampled;
+    private boolean succeeded;
     private int answersWanted;
     private int outstanding;
 
@@ -57,6 +62,7 @@ public final class MinorityDetector {
 
     private void ask(List<Broker> others, int wanted) {
       silent.clear();
+      answered.clear();
       answersWanted = wanted;
       outstanding = others.size();
       // Any longer, and a minority would not refuse within the promised time.
@@ -64,11 +70,16 @@ public final class MinorityDetector {
       others.forEach(peer -> gossipMessenger.ping(peer, patience, reached -> note(peer, reached)));
     }
 
+    private boolean hasEnough() {
+      return answered.size() >= answersWanted && (sampled || rosterPeers.isQuorum(answered));
+    }
+
     private void note(Broker peer, boolean reached) {
       outstanding--;
       if (!reached) {
         silent.add(peer);
-      } else if (--answersWanted == 0) {
+      } else if (answered.add(peer.id()) && !succeeded && hasEnough()) {
+        succeeded = true;
         foundEnough();
       }
       if (outstanding > 0 || !equals(underWay)) {
@@ -162,14 +173,14 @@ public final class MinorityDetector {
     alive = rosterPeers.othersAlive();
     int half = rosterPeers.othersForHalf();
     // Probing at random is slow to find the last few who are gone, so near half any fall counts.
-    return alive < half || (alive < before && alive < half + half / 4);
+    return !rosterPeers.isQuorumAlive() || (alive < before && alive < half + half / 4);
   }
 
   /** A sample may have erred, and then none of those that it missed need ever answer. */
   private void resampleIfGossipDisagrees() {
     if (lastCountWasSample
         && ++roundsSinceCount % ROUNDS_BETWEEN_SAMPLES == 0
-        && rosterPeers.othersAlive() >= rosterPeers.othersForHalf()) {
+        && rosterPeers.isQuorumAlive()) {
       count();
     }
   }

@@ -11,6 +11,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.MemberState;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,16 +22,14 @@ public final class RosterPeers {
   private final MemberList members;
   private final ClusterMapStore saved;
   private final MembershipCache<Long> alive;
+  private final MembershipCache<Boolean> quorumAlive;
   private final MembershipCache<Boolean> selfOnRoster;
 
   public RosterPeers(MemberList members, ClusterMapStore saved) {
     this.members = members;
     this.saved = saved;
-    this.alive =
-        new MembershipCache<>(
-            members,
-            saved,
-            () -> others().stream().filter(peer -> members.isAlive(peer.disk())).count());
+    this.alive = new MembershipCache<>(members, saved, () -> (long) aliveNames().size());
+    this.quorumAlive = new MembershipCache<>(members, saved, () -> isQuorum(aliveNames()));
     this.selfOnRoster =
         new MembershipCache<>(members, saved, () -> roster().stream().anyMatch(this::isSelf));
   }
@@ -55,15 +54,28 @@ public final class RosterPeers {
     return selfOnRoster.get() ? half - 1 : half;
   }
 
+  /** Whether the others that gossip holds to be alive make a {@linkplain #isQuorum quorum}. */
+  boolean isQuorumAlive() {
+    return quorumAlive.get();
+  }
+
   /**
-   * Whether these and this broker are more than half of the roster, or of those on it that serve.
-   * The lost must not hold up a start: once they are rebuilt another may go, and then the root that
+   * Whether these and this broker may go on: they are more than half of the roster, or exactly half
+   * and the side that has the root. So of two sides at most one does.
+   */
+  boolean isQuorum(Set<BrokerId> others) {
+    ClusterMap map = saved.current();
+    return map == null || isQuorumOf(map.roster(), map, others);
+  }
+
+  /**
+   * Whether these and this broker are a quorum of the roster, or of those on it that serve. The
+   * lost must not hold up a start: once they are rebuilt another may go, and then the root that
    * would drop them may need this very broker.
    */
-  public boolean isMajority(Set<BrokerId> others) {
+  public boolean isQuorumToStart(Set<BrokerId> others) {
     ClusterMap map = saved.current();
-    return map != null
-        && (isMajorityOf(map.serving(), others) || isMajorityOf(map.roster(), others));
+    return map != null && (isQuorumOf(map.serving(), map, others) || isQuorum(others));
   }
 
   public @Nullable ClusterId cluster() {
@@ -79,10 +91,34 @@ public final class RosterPeers {
     return namesake == null ? entry : namesake.broker();
   }
 
-  private boolean isMajorityOf(List<Broker> brokers, Set<BrokerId> others) {
-    long present =
-        brokers.stream().filter(entry -> isSelf(entry) || others.contains(entry.id())).count();
-    return 2 * present > brokers.size();
+  /** The root's replicas break a tie, and the first of those breaks theirs. */
+  private boolean isQuorumOf(List<Broker> brokers, ClusterMap map, Set<BrokerId> others) {
+    long lead = leadAmong(brokers, others);
+    if (lead != 0) {
+      return lead > 0;
+    }
+    List<Broker> root =
+        map.root().disks().stream().flatMap(disk -> map.broker(disk).stream()).toList();
+    lead = leadAmong(root, others);
+    return lead != 0
+        ? lead > 0
+        : isAmong((root.isEmpty() ? map.roster() : root).getFirst(), others);
+  }
+
+  /** By how many the present outnumber the absent. */
+  private long leadAmong(List<Broker> brokers, Set<BrokerId> others) {
+    return 2 * brokers.stream().filter(entry -> isAmong(entry, others)).count() - brokers.size();
+  }
+
+  private boolean isAmong(Broker entry, Set<BrokerId> others) {
+    return isSelf(entry) || others.contains(entry.id());
+  }
+
+  private Set<BrokerId> aliveNames() {
+    return others().stream()
+        .filter(peer -> members.isAlive(peer.disk()))
+        .map(Broker::id)
+        .collect(Collectors.toSet());
   }
 
   private boolean isSelf(Broker entry) {

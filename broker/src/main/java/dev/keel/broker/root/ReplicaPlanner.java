@@ -22,8 +22,8 @@ import java.util.function.Predicate;
  * <ol>
  *   <li>A move to a broker that has gone, or is no longer fit, is called off.
  *   <li>Replicas on disks that no longer serve, and then on those that are draining, are replaced.
- *   <li>Once that is done, the root is given its proper size, replicas that share a zone are
- *       parted, and shares of vnodes are evened out.
+ *   <li>Once that is done, the root is given its proper size. If every group has a majority,
+ *       replicas that share a zone are parted, and shares of vnodes are evened out.
  *   <li>Once nothing moves, so are leaderships, one for each broker at a time.
  * </ol>
  *
@@ -63,6 +63,8 @@ final class ReplicaPlanner {
     }
     if (!repairing) {
       new RootResizer(plan).resize();
+    }
+    if (!repairing && plan.groups().stream().allMatch(plan::hasMajority)) {
       plan.groups().forEach(planner::spreadOverZones);
       planner.balanceReplicas();
       if (plan.groups().stream().allMatch(group -> plan.replicaSet(group).move() == null)) {

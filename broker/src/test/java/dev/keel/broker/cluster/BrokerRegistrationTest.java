@@ -117,7 +117,8 @@ class BrokerRegistrationTest {
       MembershipNode impostor = new MembershipNode(world, "other-" + name, name).start(owner);
       world.runFor(WHILE);
       var refusal =
-          MembershipCluster.failureOf(nodes.getFirst().ask(new Register(impostor.broker())));
+          MembershipCluster.failureOf(
+              nodes.getFirst().ask(new Register(impostor.broker(), true, 0)));
       assertThat(refusal.code()).isEqualTo(ErrorCode.CONFLICT);
     }
 

@@ -3,6 +3,7 @@ package dev.keel.broker.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.simulator.World;
 import java.time.Duration;
 import java.util.List;
@@ -84,16 +85,23 @@ class MinorityDetectorTest {
   }
 
   @SeededTest
-  void exactlyHalfIsNoMinority(long seed) {
+  void ofTwoHalvesOnlyTheOneWithTheRootGoesOn(long seed) {
     World world = new World(seed);
     List<MembershipNode> nodes = MembershipCluster.form(world, "b", 6);
+    List<DiskId> root = nodes.getFirst().view().map().root().disks();
+    List<MembershipNode> left = nodes.subList(0, 3);
+    List<MembershipNode> right = nodes.subList(3, 6);
+    boolean leftHasRoot =
+        2 * left.stream().filter(node -> root.contains(node.disk())).count() > root.size();
 
-    world.partition(
-        MembershipCluster.machines(nodes.subList(0, 3)),
-        MembershipCluster.machines(nodes.subList(3, 6)));
+    partitionAt(3, world, nodes);
+
+    world.runUntil(
+        () -> (leftHasRoot ? right : left).stream().allMatch(MinorityDetectorTest::inMinority),
+        DETECTION);
     world.runFor(MembershipCluster.WHILE);
-
-    assertThat(nodes).noneMatch(MinorityDetectorTest::wasEverInMinority);
+    assertThat(leftHasRoot ? right : left).allMatch(MinorityDetectorTest::inMinority);
+    assertThat(leftHasRoot ? left : right).noneMatch(MinorityDetectorTest::wasEverInMinority);
   }
 
   /** So near half, some of the many samples that are taken wrongly show a minority. */

@@ -40,7 +40,7 @@ class RootStateTest {
 
   @Test
   void repeatedCommandsChangeNothing() {
-    var registerBroker = new RootCommand.RegisterBroker(broker("d", 4), null);
+    var registerBroker = new RootCommand.RegisterBroker(broker("d", 4), null, 0);
 
     assertThat(epochAfter(registerBroker)).isEqualTo(Result.ok(2L));
     assertThat(epochAfter(registerBroker)).isEqualTo(Result.ok(2L));
@@ -51,9 +51,9 @@ class RootStateTest {
   void ofTwoDisksThatWouldReplaceALostOneOnlyTheFirstDoes() {
     var lost = new DiskId(3);
 
-    assertThat(epochAfter(new RootCommand.RegisterBroker(broker("c", 4), lost)))
+    assertThat(epochAfter(new RootCommand.RegisterBroker(broker("c", 4), lost, 0)))
         .isEqualTo(Result.ok(2L));
-    assertThat(epochAfter(new RootCommand.RegisterBroker(broker("c", 5), lost)))
+    assertThat(epochAfter(new RootCommand.RegisterBroker(broker("c", 5), lost, 0)))
         .isEqualTo(Result.failed(RootState.idTaken(broker("c", 5))));
   }
 
@@ -61,7 +61,7 @@ class RootStateTest {
   void aRevisionOfAnOldMapIsRefused() {
     var replaceMap =
         new RootCommand.ReplaceMap(FOUNDING.withLost(List.of(new DiskId(3))).inNextEpoch());
-    epochAfter(new RootCommand.RegisterBroker(broker("d", 4), null));
+    epochAfter(new RootCommand.RegisterBroker(broker("d", 4), null, 0));
 
     assertThat(epochAfter(replaceMap)).isInstanceOf(Result.Failed.class);
     assertThat(requireNonNull(state.map()).lost()).isEmpty();

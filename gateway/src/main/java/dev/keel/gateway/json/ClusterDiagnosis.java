@@ -3,6 +3,7 @@ package dev.keel.gateway.json;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerCondition;
 import dev.keel.protocol.cluster.ClusterMap;
@@ -84,6 +85,10 @@ final class ClusterDiagnosis {
         brokers(disk -> map.isServing(disk) && (!view.isUp(disk) || unresponsive.contains(disk))),
         "Read the end of each one's log, and start it again. After --lost-after its data is rebuilt on others.");
     addFor(
+        "Brokers that run on another data directory than their own",
+        brokers(this::runsOnAnotherDisk),
+        "Mount each one's volume, and restart it. If its disk is gone, its log says what it waits for.");
+    addFor(
         "Brokers that are lost",
         brokers(disk -> !view.isUp(disk) && map.lost().contains(disk)),
         "Their data is rebuilt on others, if there are enough. Start each again, even with an empty directory, or add a broker.");
@@ -106,6 +111,17 @@ final class ClusterDiagnosis {
               .formatted(status.underReplicated()),
           "Stop no other broker until that is 0. It falls by itself once enough brokers are up and have space.");
     }
+  }
+
+  private boolean runsOnAnotherDisk(DiskId disk) {
+    Address address = view.map().broker(disk).orElseThrow().address();
+    return !view.isUp(disk)
+        && view.liveness().values().stream()
+            .anyMatch(
+                other ->
+                    other.up()
+                        && other.address().equals(address)
+                        && view.map().broker(other.disk()).isEmpty());
   }
 
   private List<String> brokersThatAre(Predicate<BrokerCondition> test) {

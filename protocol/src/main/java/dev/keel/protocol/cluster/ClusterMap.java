@@ -131,6 +131,11 @@ public record ClusterMap(
         .orElse(List.of());
   }
 
+  /** Whether the root or any vnode has a replica on a disk, which may have left the roster. */
+  public boolean hasReplicaOn(DiskId disk) {
+    return replicaSets().values().stream().anyMatch(set -> set.incarnationOf(disk).isPresent());
+  }
+
   /** Every Raft group: the root, and then the vnodes in the order of the ring. */
   public Map<VnodeId, ReplicaSet> replicaSets() {
     Map<VnodeId, ReplicaSet> replicaSets = new LinkedHashMap<>();

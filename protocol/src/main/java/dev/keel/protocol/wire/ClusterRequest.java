@@ -14,6 +14,7 @@ import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.Departure;
+import dev.keel.protocol.cluster.DiskHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.cluster.Routes;
@@ -47,9 +48,16 @@ public sealed interface ClusterRequest<R> extends Request<R> {
     }
   }
 
-  /** Asks the root's leader to put a broker on the roster, or to note its new address. */
+  /**
+   * Asks the root's leader to put a broker on the roster, or to note its new address. It fails with
+   * {@code FORBIDDEN} if the broker has been removed since it started.
+   *
+   * @param empty whether its disk has never held a vote or a record
+   * @param startEpoch the map's epoch when this boot began
+   */
   @Tag(503)
-  record Register(Broker broker) implements ClusterRequest<ClusterMap>, BetweenBrokers {}
+  record Register(Broker broker, boolean empty, long startEpoch)
+      implements ClusterRequest<ClusterMap>, BetweenBrokers {}
 
   /** Passes an {@link Init} on to the broker with the lowest disk id, which decides it. */
   @Tag(504)
@@ -76,19 +84,51 @@ public sealed interface ClusterRequest<R> extends Request<R> {
 
   record Probed(boolean reached) {}
 
-  /**
-   * Asks a peer for the flush watermarks that it has seen of a disk. A broker answers even before
-   * it has passed its own startup rollback check.
-   */
+  /** Asks a peer for the flush watermarks that it has seen of a disk. */
   @Tag(509)
   record GetWatermarks(ClusterId cluster, DiskId disk)
       implements ClusterRequest<GetWatermarks.PeerView>, BetweenBrokers {
     public record PeerView(BrokerId peer, List<FlushWatermark> watermarks) {}
   }
 
-  /** Asks for the map of a broker whose gossip showed a later epoch. */
+  /**
+   * Has a peer compare the caller's disk with the flush watermarks that it has seen of it, and do
+   * the same in return. A broker answers even before it has passed its own startup rollback check.
+   */
+  @Tag(511)
+  record CheckDisk(ClusterId cluster, DiskHistory history)
+      implements ClusterRequest<CheckDisk.Verdict>, BetweenBrokers {
+    /**
+     * What the peer found, with its own history for the caller to examine.
+     *
+     * @param epoch of the peer's map, or zero
+     */
+    public record Verdict(BrokerId peer, Finding finding, DiskHistory history, long epoch) {}
+
+    public enum Finding {
+      @Tag(0)
+      SOUND,
+      /** The caller's disk has lost writes. */
+      @Tag(1)
+      BEHIND,
+      /**
+       * So says a peer that has not passed its own check, and may be the one that does not belong.
+       */
+      @Tag(2)
+      DISPUTED,
+      /** So have half of the roster's disks, which is too many to set aside. */
+      @Tag(3)
+      BEHIND_WITH_HALF
+    }
+  }
+
+  /**
+   * Asks for the map of a broker whose gossip showed a later epoch. It is refused to a disk that
+   * has been rolled back, since a restored cluster must not take the map of the one that it
+   * replaces.
+   */
   @Tag(510)
-  record PullMap() implements ClusterRequest<ClusterMap>, BetweenBrokers {}
+  record PullMap(DiskHistory history) implements ClusterRequest<ClusterMap>, BetweenBrokers {}
 
   /** Asks the root's leader to raise the feature level to at least {@code level}. */
   @Tag(530)

@@ -220,6 +220,14 @@ public final class ConnectionPool {
     }
   }
 
+  /** The peer has been heard on a connection of its own, so one that is down dials again soon. */
+  public void heardFrom(DiskId peer) {
+    PeerConnection connection = byDisk.get(peer);
+    if (connection != null) {
+      connection.hurryIfDown();
+    }
+  }
+
   /** Keeps a connection open, and detects the peer's failure even when nothing is asked of it. */
   public void watch(DiskId peer) {
     connection(peer).addWatches(1);

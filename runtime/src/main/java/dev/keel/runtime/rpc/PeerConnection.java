@@ -177,7 +177,13 @@ final class PeerConnection implements Connection.Handler {
   void addWatches(int change) {
     watches += change;
     usedAt = now;
-    if (change > 0 && state == State.DOWN) {
+    if (change > 0) {
+      hurryIfDown();
+    }
+  }
+
+  void hurryIfDown() {
+    if (state == State.DOWN) {
       backoff.hurry();
     }
   }

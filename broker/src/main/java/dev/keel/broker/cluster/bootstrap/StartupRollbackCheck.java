@@ -6,10 +6,13 @@ import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.broker.liveness.RosterPeers;
 import dev.keel.broker.liveness.gossip.MemberList;
 import dev.keel.broker.liveness.gossip.TimedCalls;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
-import dev.keel.protocol.result.Result;
-import dev.keel.protocol.wire.ClusterRequest.GetWatermarks;
+import dev.keel.protocol.cluster.DiskHistory;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.wire.ClusterRequest.CheckDisk;
 import dev.keel.runtime.Deferred;
 import dev.keel.runtime.Loop;
 import java.time.Duration;
@@ -18,21 +21,31 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a disk that has been rolled back, such as a restored backup, from voting or answering. A
- * starting broker asks its peers for the flush watermarks that they have seen from it. The check
- * passes once a majority has answered and the journal reaches every such watermark. The remaining
- * peers are asked as they come up, and any of them can still fail the check.
+ * starting broker and each of its peers compare their disks with the flush watermarks that the
+ * other has seen. The check passes once a quorum agrees both ways. The remaining peers are asked as
+ * they come up, and any of them can still fail the check.
+ *
+ * <p>A disagreement does not say which side belongs. So only a peer that has passed can condemn a
+ * disk, and it never condemns half of the roster. A starting broker that is ahead of most others
+ * was left out of their restore, and it is the one that stops.
  */
 public final class StartupRollbackCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(StartupRollbackCheck.class);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
   /**
-   * How long to wait for the rest after a majority, since only one peer may have seen the last
+   * How long to wait for the rest after a quorum, since only one peer may have seen the last
    * watermark.
    */
   private static final Duration GRACE = Duration.ofMillis(250);
+
+  /** The same, for a peer that gossip holds to be alive. */
+  private static final Duration GRACE_FOR_THE_ALIVE = Duration.ofSeconds(2);
 
   /**
    * Each peer is asked twice, since the last boot's final watermark may still have been in flight
@@ -51,30 +64,45 @@ public final class StartupRollbackCheck {
   private final DiskIdentity identity;
   private final MemberList members;
   private final RosterPeers rosterPeers;
+  private final RollbackWitness witness;
   private final TimedCalls calls;
   private final Consumer<String> onRollback;
+  private final Consumer<Failure> onMustStop;
   private final List<Runnable> listeners = new ArrayList<>();
   private final Set<BrokerId> asking = new HashSet<>();
   private final Set<BrokerId> answered = new HashSet<>();
+  private final Set<BrokerId> agreeing = new HashSet<>();
+  private final Set<BrokerId> disputing = new HashSet<>();
   private final Set<BrokerId> dueAgain = new HashSet<>();
   private State state;
+  private long quorumNanos;
+  private long startEpoch;
 
   public StartupRollbackCheck(
       Loop loop,
       DiskIdentity identity,
       MemberList members,
       RosterPeers rosterPeers,
+      RollbackWitness witness,
       TimedCalls calls,
-      Consumer<String> onRollback) {
+      Consumer<String> onRollback,
+      Consumer<Failure> onMustStop) {
     this.loop = loop;
     this.identity = identity;
     this.members = members;
     this.rosterPeers = rosterPeers;
+    this.witness = witness;
     this.calls = calls;
     this.onRollback = onRollback;
+    this.onMustStop = onMustStop;
     this.state = identity.isNew() ? State.PASSED : State.ASKING;
-    // A waiting start asks as soon as it learns of a broker or gets its first map, without waiting
-    // for the next round.
+  }
+
+  /**
+   * A waiting start asks as soon as it learns of a broker or gets its first map, without waiting
+   * for the next round.
+   */
+  public void start() {
     Deferred askAgain = new Deferred(loop, this::askRemainingPeers);
     members.onChange(
         () -> {
@@ -86,6 +114,11 @@ public final class StartupRollbackCheck {
 
   public boolean hasPassed() {
     return state == State.PASSED;
+  }
+
+  /** The latest epoch of the map that a peer had when the check passed. */
+  public long startEpoch() {
+    return startEpoch;
   }
 
   public void whenPassed(Runnable listener) {
@@ -101,56 +134,140 @@ public final class StartupRollbackCheck {
       return;
     }
     for (Broker peer : rosterPeers.others()) {
-      boolean worthAsking = state == State.ASKING || members.isAlive(peer.disk());
+      boolean worthAsking = !hasPassed() || members.isAlive(peer.disk());
       boolean due = !answered.contains(peer.id()) || dueAgain.contains(peer.id());
       if (worthAsking && due && asking.add(peer.id())) {
         ask(peer);
       }
     }
-    checkMajority();
+    decide();
+  }
+
+  /** Answers another broker's check. */
+  public void answer(DiskHistory history, long epoch, Consumer<CheckDisk.Verdict> done) {
+    witness.examine(
+        history,
+        behind ->
+            done.accept(
+                new CheckDisk.Verdict(
+                    identity.broker(), findingOf(behind), identity.history(), epoch)));
+  }
+
+  private CheckDisk.Finding findingOf(boolean behind) {
+    if (!behind) {
+      return CheckDisk.Finding.SOUND;
+    }
+    if (!hasPassed()) {
+      return CheckDisk.Finding.DISPUTED;
+    }
+    return witness.isHalfBehind() ? CheckDisk.Finding.BEHIND_WITH_HALF : CheckDisk.Finding.BEHIND;
   }
 
   private void ask(Broker peer) {
+    Runnable ended =
+        () -> {
+          asking.remove(peer.id());
+          decide();
+        };
     calls.call(
         peer.address(),
-        new GetWatermarks(requireNonNull(rosterPeers.cluster()), identity.disk()),
+        new CheckDisk(requireNonNull(rosterPeers.cluster()), identity.history()),
         REQUEST_TIMEOUT,
-        result -> {
-          asking.remove(peer.id());
-          if (result instanceof Result.Ok<GetWatermarks.PeerView>(var seen)) {
-            onWatermarks(seen);
-          }
-          checkMajority();
-        });
+        Callback.of(
+            verdict -> {
+              hear(verdict);
+              witness.examine(
+                  verdict.history(),
+                  peerIsBehind -> {
+                    count(verdict, peerIsBehind);
+                    ended.run();
+                  });
+            },
+            failure -> ended.run()));
   }
 
-  private void onWatermarks(GetWatermarks.PeerView seen) {
-    dueAgain.remove(seen.peer());
-    if (answered.add(seen.peer())) {
-      loop.schedule(RECHECK_DELAY, () -> dueAgain.add(seen.peer()));
+  private void hear(CheckDisk.Verdict verdict) {
+    if (state == State.FAILED) {
+      return;
     }
-    if (state != State.FAILED && seen.watermarks().stream().anyMatch(identity::isBehind)) {
-      state = State.FAILED;
-      onRollback.accept(
-          "This data directory is an old copy, or its journal has lost its end: broker %s saw disk %s flush more."
-              .formatted(seen.peer(), identity.disk()));
+    String evidence =
+        "This data directory is an old copy, or its journal has lost its end: broker %s saw disk %s flush more."
+            .formatted(verdict.peer(), identity.disk());
+    switch (verdict.finding()) {
+      case SOUND -> disputing.remove(verdict.peer());
+      case DISPUTED -> {
+        if (disputing.add(verdict.peer())) {
+          LOG.warn(
+              "{} That broker is still starting. If all were to be restored, empty its directory.",
+              evidence);
+        }
+      }
+      case BEHIND -> {
+        state = State.FAILED;
+        onRollback.accept(evidence);
+      }
+      case BEHIND_WITH_HALF ->
+          stop(
+              evidence
+                  + " So is half of the cluster, and so nothing is set aside. Start this broker with its latest directory; or, to restore all brokers, stop them all first.");
     }
   }
 
-  private void checkMajority() {
-    if (state == State.ASKING && rosterPeers.isMajority(answered)) {
+  private void count(CheckDisk.Verdict verdict, boolean peerIsBehind) {
+    BrokerId peer = verdict.peer();
+    if (!hasPassed()) {
+      startEpoch = Math.max(startEpoch, verdict.epoch());
+    }
+    if (peerIsBehind) {
+      agreeing.remove(peer);
+    } else {
+      agreeing.add(peer);
+    }
+    if (answered.add(peer)) {
+      loop.schedule(RECHECK_DELAY, () -> dueAgain.add(peer));
+    }
+    if (disputing.contains(peer) || (peerIsBehind && !hasPassed())) {
+      dueAgain.add(peer);
+    } else {
+      dueAgain.remove(peer);
+    }
+  }
+
+  private void decide() {
+    if (state == State.PASSED || state == State.FAILED) {
+      return;
+    }
+    if (state == State.ASKING && rosterPeers.isQuorumToStart(answered)) {
       state = State.WAITING;
-      loop.schedule(GRACE, this::pass);
+      quorumNanos = loop.nanoTime();
+      loop.schedule(GRACE, this::decide);
     }
-    if (asking.isEmpty()) {
-      pass();
+    if (state == State.ASKING || awaitsOthers()) {
+      return;
     }
-  }
-
-  private void pass() {
-    if (state == State.WAITING) {
+    if (witness.areMostBehind()) {
+      stop(
+          "The other brokers have been restored from a backup, and this data directory is later than that: start this broker with an empty one.");
+    } else if (!isDisputed() && rosterPeers.isQuorumToStart(agreeing)) {
       state = State.PASSED;
       listeners.forEach(Runnable::run);
     }
+  }
+
+  private boolean isDisputed() {
+    return rosterPeers.others().stream().anyMatch(peer -> disputing.contains(peer.id()));
+  }
+
+  private boolean awaitsOthers() {
+    long waitedNanos = loop.nanoTime() - quorumNanos;
+    return (waitedNanos < GRACE.toNanos() && !asking.isEmpty())
+        || (waitedNanos < GRACE_FOR_THE_ALIVE.toNanos()
+            && rosterPeers.others().stream()
+                .anyMatch(peer -> !answered.contains(peer.id()) && members.isAlive(peer.disk())));
+  }
+
+  private void stop(String reason) {
+    state = State.FAILED;
+    onMustStop.accept(Failure.refused(ErrorCode.WRONG_CLUSTER, reason));
   }
 }

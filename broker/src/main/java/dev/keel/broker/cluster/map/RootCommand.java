@@ -20,9 +20,11 @@ public sealed interface RootCommand {
    * Adds a broker to the roster, or notes its new address.
    *
    * @param replaces the disk that held the broker's id, which the leader found to be gone
+   * @param startEpoch the map's epoch when the broker's boot began
    */
   @Tag(2)
-  record RegisterBroker(Broker broker, @Nullable DiskId replaces) implements RootCommand {}
+  record RegisterBroker(Broker broker, @Nullable DiskId replaces, long startEpoch)
+      implements RootCommand {}
 
   /**
    * A compare-and-set: replaces the map by that of the next epoch, and fails if the epoch has

@@ -16,20 +16,35 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.ClusterRequest;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of the root group: the cluster's map and its access tokens. */
 public final class RootState implements StateMachine<RootCommand, ClusterMap> {
-  record Snapshot(@Nullable ClusterMap map) {}
+  record Snapshot(@Nullable ClusterMap map, Map<DiskId, Long> removals) {}
+
+  /** More than a cluster has brokers, so only a process that was away for years is forgotten. */
+  private static final int MAX_REMOVALS = 2048;
+
+  private static final Failure REMOVED =
+      Failure.refused(
+          ErrorCode.FORBIDDEN,
+          "This broker has been removed, so stop it. If it is started again, it joins anew.");
 
   private static final Codec<Snapshot> CODEC = Codec.of(Snapshot.class);
 
   private static final Codec<AccessList.Update> TOKEN_PAGES = Codec.of(AccessList.Update.class);
 
   private final Runnable onTokensChanged;
+
+  /** For each disk that left the roster on an operator's order, the first epoch without it. */
+  private final SequencedMap<DiskId, Long> removals = new LinkedHashMap<>();
+
   private @Nullable ClusterMap map;
   private AccessList tokens = AccessList.EMPTY;
 
@@ -49,8 +64,10 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
   public Result<ClusterMap> apply(RootCommand command, Term term) {
     return switch (command) {
       case RootCommand.Initialize(var initial) -> setMap(map == null ? initial : map);
-      case RootCommand.RegisterBroker(var broker, var replaces) ->
-          register(initializedMap(), broker, replaces);
+      case RootCommand.RegisterBroker(var broker, var replaces, long startEpoch) ->
+          removals.getOrDefault(broker.disk(), 0L) > startEpoch
+              ? Result.failed(REMOVED)
+              : register(initializedMap(), broker, replaces);
       case RootCommand.RaiseFeatureLevel(int level) -> raiseFeatureLevel(initializedMap(), level);
       case RootCommand.OrderDeparture(var order) -> setDeparture(initializedMap(), order);
       case RootCommand.CreateToken(var request) ->
@@ -59,13 +76,25 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
           AccessListRules.revoke(tokens, request).map(this::setTokens);
       case RootCommand.ReplaceMap(var next) ->
           next.epoch() == initializedMap().epoch() + 1
-              ? setMap(next)
+              ? replaceMap(initializedMap(), next)
               : Result.refused(ErrorCode.CONFLICT, "The map has changed meanwhile.");
     };
   }
 
   private ClusterMap initializedMap() {
     return requireNonNull(map, "The root is begun before all else.");
+  }
+
+  private Result<ClusterMap> replaceMap(ClusterMap old, ClusterMap next) {
+    for (DiskId disk : old.departures().keySet()) {
+      if (next.broker(disk).isEmpty()) {
+        removals.putLast(disk, next.epoch());
+      }
+    }
+    while (removals.size() > MAX_REMOVALS) {
+      removals.pollFirstEntry();
+    }
+    return setMap(next);
   }
 
   private Result<ClusterMap> register(ClusterMap old, Broker broker, @Nullable DiskId replaces) {
@@ -109,7 +138,7 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
   }
 
   /** The roster's broker with the same id, if it has another disk. */
-  public static Optional<Broker> otherDiskWithIdOf(Broker broker, ClusterMap map) {
+  private static Optional<Broker> otherDiskWithIdOf(Broker broker, ClusterMap map) {
     return map.roster().stream()
         .filter(other -> other.id().equals(broker.id()) && !other.disk().equals(broker.disk()))
         .findFirst();
@@ -153,7 +182,7 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
 
   @Override
   public List<Bytes> snapshot() {
-    List<Bytes> chunks = new ArrayList<>(List.of(CODEC.encode(new Snapshot(map))));
+    List<Bytes> chunks = new ArrayList<>(List.of(CODEC.encode(new Snapshot(map, removals))));
     for (long after = 0; after < tokens.created(); ) {
       AccessList.Update page = tokens.pageAfter(after);
       chunks.add(TOKEN_PAGES.encode(page));
@@ -164,7 +193,10 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
 
   @Override
   public void restore(List<Bytes> snapshot) {
-    map = CODEC.decode(snapshot.getFirst()).map();
+    Snapshot saved = CODEC.decode(snapshot.getFirst());
+    map = saved.map();
+    removals.clear();
+    removals.putAll(saved.removals());
     tokens = AccessList.EMPTY;
     for (Bytes page : snapshot.subList(1, snapshot.size())) {
       tokens = tokens.merge(TOKEN_PAGES.decode(page));

@@ -7,6 +7,7 @@ import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.MemberState;
@@ -28,11 +29,20 @@ public final class GossipMessenger {
   private final ClusterMapStore saved;
   private final AccessListStore accessList;
   private final TimedCalls calls;
+  private final List<Address> seeds;
+  private final DiskHistory history;
   private boolean pulling;
   private boolean pullingTokens;
 
   public GossipMessenger(
-      MemberList members, ClusterMapStore saved, AccessListStore accessList, TimedCalls calls) {
+      MemberList members,
+      ClusterMapStore saved,
+      AccessListStore accessList,
+      TimedCalls calls,
+      List<Address> seeds,
+      DiskHistory history) {
+    this.seeds = seeds;
+    this.history = history;
     this.accessList = accessList;
     this.members = members;
     this.saved = saved;
@@ -48,6 +58,22 @@ public final class GossipMessenger {
         Callback.of(
             reply -> reached.accept(reply.sender().disk().equals(peer.disk())),
             failure -> reached.accept(false)));
+  }
+
+  /**
+   * Answers whether a process other than this one runs as that broker: its disk, at its address.
+   */
+  public void findOtherProcess(Broker entry, Duration patience, Consumer<Boolean> running) {
+    call(
+        entry.address(),
+        new ClusterRequest.Ping(gossip(List.of(), List.of())),
+        patience,
+        result ->
+            running.accept(
+                result instanceof Result.Ok<GossipMessage>(var reply)
+                    && reply.sender().disk().equals(entry.disk())
+                    && reply.sender().address().equals(entry.address())
+                    && !reply.sender().boot().equals(history.boot())));
   }
 
   /** The wait, or twice that while many peers answer late. */
@@ -83,7 +109,11 @@ public final class GossipMessenger {
       ClusterRequest<GossipMessage> request,
       Duration patience,
       Callback<GossipMessage> done) {
-    calls.call(address, request, patience, reply -> done.complete(reply.then(this::hear)));
+    calls.call(
+        address,
+        request,
+        patience,
+        reply -> done.complete(reply.then(gossip -> hear(gossip, address))));
   }
 
   /** A broker always learns what is believed of it, so that it can refute it in its reply. */
@@ -119,26 +149,40 @@ public final class GossipMessenger {
         : reply;
   }
 
+  private Result<GossipMessage> hear(GossipMessage gossip) {
+    return hear(gossip, gossip.sender().address());
+  }
+
   /**
    * Rumors pass only within one cluster, or among brokers that have none. Otherwise a new broker
    * with a seed in each of two clusters would carry the members of one into the other.
+   *
+   * @param from the address that was called, which may be another name for the sender's
    */
-  private Result<GossipMessage> hear(GossipMessage gossip) {
+  private Result<GossipMessage> hear(GossipMessage gossip, Address from) {
     ClusterId ours = saved.cluster();
     ClusterId theirs = gossip.cluster();
     if (Objects.equals(ours, theirs)) {
       members.meet(gossip.sender());
       gossip.memberStates().forEach(members::hear);
-      gossip.leaders().forEach(members::hear);
+      if (isOnRoster(gossip.sender())) {
+        gossip.leaders().forEach(members::hear);
+      }
       hearOfTokens(gossip);
     } else if (ours != null && theirs != null) {
       return Result.refused(
           ErrorCode.WRONG_CLUSTER, "This broker is of cluster " + ours + ", not " + theirs + ".");
     }
     if (theirs != null && saved.wants(theirs, gossip.epoch())) {
-      pullMap(gossip.sender().address());
+      pullMap(gossip.sender().address(), seeds.contains(from));
     }
     return Result.ok(gossip);
+  }
+
+  /** A broker that was left out of a restore knows of terms that the cluster has not reached. */
+  private boolean isOnRoster(MemberState sender) {
+    ClusterMap map = saved.current();
+    return map != null && map.broker(sender.disk()).isPresent();
   }
 
   private void hearOfTokens(GossipMessage gossip) {
@@ -165,29 +209,41 @@ public final class GossipMessenger {
     }
   }
 
-  private void pullMap(Address from) {
+  private void pullMap(Address from, boolean isSeed) {
     if (pulling) {
       return;
     }
     pulling = true;
     calls.call(
         from,
-        new ClusterRequest.PullMap(),
+        new ClusterRequest.PullMap(history),
         PATIENCE,
         result -> {
           pulling = false;
           if (result instanceof Result.Ok<ClusterMap>(var map)) {
-            adopt(map, from);
+            adopt(map, from, isSeed);
           }
         });
   }
 
-  private void adopt(ClusterMap map, Address from) {
+  /**
+   * A first map ties the disk to its cluster for good, and a cluster also calls the addresses at
+   * which its brokers once were. So the map must come from a seed, or have on its roster this
+   * broker, or one that it met while neither had a cluster.
+   */
+  private void adopt(ClusterMap map, Address from, boolean isSeed) {
+
     if (saved.hasOrIsSavingMap()) {
       saved.offer(map);
-    } else {
+    } else if (isSeed || map.roster().stream().anyMatch(this::isSelfOrFellow)) {
       // Whatever the cluster said before this broker belonged to it went unheard.
       saved.offer(map, () -> exchange(from, Callback.ignore()));
     }
+  }
+
+  private boolean isSelfOrFellow(Broker entry) {
+    Broker self = members.self().broker();
+    return members.of(entry.disk()) != null
+        || (entry.id().equals(self.id()) && entry.address().equals(self.address()));
   }
 }

@@ -37,7 +37,11 @@ public final class SimBroker {
   private final class Supervisor implements ProcessSupervisor {
     @Override
     public void stop(String reason) {
-      throw new AssertionError(id() + " had to stop: " + reason);
+      if (!mayStop) {
+        throw new AssertionError(id() + " had to stop: " + reason);
+      }
+      whyStopped = reason;
+      machine.kill();
     }
 
     @Override
@@ -61,6 +65,8 @@ public final class SimBroker {
   private final BrokerMetrics metrics = BrokerMetrics.in(registry);
   private @Nullable BrokerNode node;
   private @Nullable Supervisor supervisor;
+  private boolean mayStop;
+  private @Nullable String whyStopped;
 
   SimBroker(
       World world,
@@ -124,6 +130,16 @@ public final class SimBroker {
             settings.storage(),
             settings.metadata(),
             featureLevels);
+  }
+
+  /** From now on it may stop by itself, which otherwise fails the test. */
+  public void allowToStop() {
+    mayStop = true;
+  }
+
+  /** What it said when it last stopped by itself. */
+  public Optional<String> whyStopped() {
+    return Optional.ofNullable(whyStopped);
   }
 
   /** Starts a process on whatever the disk holds. */

@@ -97,6 +97,20 @@ class RolledBackDiskTest {
   }
 
   @Test
+  void andLongerForOneThatGossipHoldsToBeAlive() {
+    acknowledgeToTheWriterAlone();
+    suspect.machine().drive().restore(backup);
+    bystander.start();
+    cluster.runFor(WHILE);
+    cluster.world().partition(List.of(suspect.machine()), List.of(writer.machine()));
+    cluster.world().after(Duration.ofMillis(800), cluster.world()::heal);
+
+    suspect.start();
+
+    assertNeverAnswers();
+  }
+
+  @Test
   void withNoMajorityToAskItAnswersNothing() {
     cluster.isolate(suspect);
 

@@ -1,0 +1,56 @@
+package dev.keel.broker.cluster;
+
+import dev.keel.broker.cluster.map.RootState;
+import dev.keel.common.ErrorCode;
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.Departure;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.ReplicaSet;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.wire.ClusterRequest;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a broker's id may pass to another disk. That gives the old disk up at once, and
+ * the newcomer may be a mistake: a second host with the same id, or a volume that was not mounted.
+ */
+final class DiskReplacement {
+  private DiskReplacement() {}
+
+  /** Why the id must stay with its {@code holder} for now, or null. */
+  static @Nullable Failure refusalOf(
+      ClusterRequest.Register request, Broker holder, ClusterMap map, Predicate<DiskId> isUp) {
+    DiskId old = holder.disk();
+    if (isUp.test(old)) {
+      return RootState.idTaken(holder);
+    }
+    if (map.departures().get(old) == Departure.REMOVE) {
+      return null;
+    }
+    if (!map.isLost(old) && !holder.address().equals(request.broker().address())) {
+      return Failure.refused(
+          ErrorCode.CONFLICT,
+          "Broker %s is on the roster at %s. Its id passes to another address once it is lost (--lost-after), or removed."
+              .formatted(holder.id(), holder.address()));
+    }
+    if (request.empty() && isNeededForAMajority(old, map, isUp)) {
+      return Failure.refused(
+          ErrorCode.CONFLICT,
+          "This data directory is empty, and some data may have no majority without the old disk of broker %s. Start it with that disk. If that is gone, start the other brokers that are down, or choose another id."
+              .formatted(holder.id()));
+    }
+    return null;
+  }
+
+  /** The root knows no segment, so the copysets stand for the ranges that are placed on them. */
+  private static boolean isNeededForAMajority(DiskId old, ClusterMap map, Predicate<DiskId> isUp) {
+    return Stream.concat(
+            map.replicaSets().values().stream().map(ReplicaSet::disks),
+            map.copysets().containing(old).stream())
+        .filter(replicas -> replicas.contains(old))
+        .anyMatch(replicas -> 2 * replicas.stream().filter(isUp).count() <= replicas.size());
+  }
+}

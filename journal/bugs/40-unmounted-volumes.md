@@ -1,0 +1,11 @@
+# 40. Two brokers that started once on unmounted volumes left a vnode dead, though every disk returned
+
+**Showed:** Two of five brokers started empty after a power cut, and then with their disks. Another vnode then had no leader, for good.
+
+**Cause:** Both empty disks got their ids at once, and healthy vnodes were balanced onto them. They vanished together.
+
+**Fix:** An empty disk does not get an id while a Raft group or a copyset of the old disk has no majority up (`DiskReplacement`). The root knows no segment, so the copysets stand for the ranges. Nothing is balanced while any Raft group lacks a majority. The status names a broker that runs on another directory than its own.
+
+**Test:** `UnmountedVolumesTest`.
+
+**Cost:** A wiped broker waits while a partner is down, until that one returns or is dropped. Two lost disks that shared data are replaced under other ids. `Register` has two more fields.

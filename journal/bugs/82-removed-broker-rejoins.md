@@ -1,0 +1,11 @@
+# 82. A broker that was removed while it was away rejoined by itself
+
+**Showed:** A broker was removed while cut off or frozen. When the fault ended, the same process served again.
+
+**Cause:** Only the broker itself remembered its removal, and only if it had seen the map in which it was draining.
+
+**Fix:** The root remembers the epoch of each of the last 2,048 removals, and refuses a boot that began before it. A boot learns that epoch from its peers in the rollback check. The broker's own bookkeeping is gone.
+
+**Test:** `RemovedWhileAwayTest`.
+
+**Cost:** Format: a field in the root's snapshot, and one in `RegisterBroker`.
