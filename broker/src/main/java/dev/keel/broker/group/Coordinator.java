@@ -315,8 +315,10 @@ public final class Coordinator {
   }
 
   private void admit(GroupName name, GroupChange.Admit admit, Callback<Done> done) {
-    rebalances.add(
-        name, admit, done.delegateFailure(applied -> done.complete(groups.outcomeOf(name, admit))));
+    Callback<Done> applied =
+        done.delegateFailure(rebalanced -> done.complete(groups.canAdmit(name, admit)));
+    done.<Done>delegateFailure(allowed -> rebalances.add(name, admit, applied))
+        .complete(groups.canAdmit(name, admit));
   }
 
   private void leave(Leave request, Callback<Done> done) {

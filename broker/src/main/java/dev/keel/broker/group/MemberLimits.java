@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 
 /**
  * Keeps a client that joins without end from filling a vnode's memory. {@link Group} bounds the
- * members of one group; this bounds those of one connection, and the number of groups.
+ * members of one group; this bounds those of one connection.
  */
 final class MemberLimits {
   /**
@@ -23,16 +23,10 @@ final class MemberLimits {
    */
   private static final int MAX_MEMBERS_PER_CLIENT = 10_000;
 
-  private static final int MAX_GROUPS = 50_000;
-
   private static final Failure TOO_MANY_MEMBERS =
       Failure.refused(
           ErrorCode.OVERLOADED,
           "This client has too many members: close some, or use more clients.");
-  private static final Failure TOO_MANY_GROUPS =
-      Failure.refused(
-          ErrorCode.OVERLOADED,
-          "The group's vnode has too many groups: delete some, or split the vnode.");
 
   private final GroupStateMachine groups;
   private final SessionTimeouts sessions;
@@ -55,10 +49,7 @@ final class MemberLimits {
       Consumer<Callback<Assignment>> join) {
     Group group =
         groups.find(request.group()) instanceof Result.Ok<Group>(var found) ? found : null;
-    if (group == null && groups.all().size() >= MAX_GROUPS) {
-      done.fail(TOO_MANY_GROUPS);
-    } else if (sessions.membersOf(client) + joining.getOrDefault(client, 0)
-            >= MAX_MEMBERS_PER_CLIENT
+    if (sessions.membersOf(client) + joining.getOrDefault(client, 0) >= MAX_MEMBERS_PER_CLIENT
         && (group == null || group.memberWithNonce(request.nonce()).isEmpty())) {
       done.fail(TOO_MANY_MEMBERS);
     } else {

@@ -137,7 +137,9 @@ final class TopicLayoutTracker {
         done.delegateFailure(
             layout -> {
               if (layout.version() > known) {
-                rebalances.add(group.name(), new GroupChange.Relayout(layout), done);
+                var relayout = new GroupChange.Relayout(layout);
+                done.<Done>delegateFailure(room -> rebalances.add(group.name(), relayout, done))
+                    .complete(groups.canRelayout(group.name(), relayout));
               } else {
                 done.ok(Done.DONE);
               }

@@ -213,13 +213,15 @@ public record Group(
     return next.reassignedSince(this);
   }
 
-  /** Whether a commit would change anything, or why it would be refused. */
-  Result<Boolean> isChangedBy(GroupCommand.CommitCursor commit) {
-    return CommitEffect.plan(this, commit).map(CommitEffect::changesAnything);
-  }
-
-  Result<Group> commit(GroupCommand.CommitCursor commit) {
-    return CommitEffect.plan(this, commit).map(this::apply);
+  Group keepingHandovers(int count) {
+    return new Group(
+        name,
+        generation,
+        members,
+        released,
+        subscribedTopics,
+        handovers.latest(count),
+        newestDeparted);
   }
 
   static Failure unknownMember(GroupName group) {
@@ -284,7 +286,7 @@ public record Group(
             (member, owned) -> owned.topic().equals(layout.topic()) ? KeySet.ALL : KeySet.NONE);
   }
 
-  private Group apply(CommitEffect plan) {
+  Group apply(CommitEffect plan) {
     Group next = this;
     for (CommitEffect.Advance advance : plan.advances()) {
       if (!advance.subscribedTopic().cursor().overwrite(advance.to())) {

@@ -30,6 +30,7 @@ public final class GroupStateMachine {
   private Generation highestDeleted = Generation.NONE;
 
   private final MissedHeartbeatTable missedHeartbeats = new MissedHeartbeatTable();
+  private final GroupBudget budget = new GroupBudget();
 
   public MissedHeartbeatTable missedHeartbeats() {
     return missedHeartbeats;
@@ -59,17 +60,24 @@ public final class GroupStateMachine {
     return findOrEmpty(name).generation();
   }
 
-  /** Just after the rebalance that had this join in it: why it was left out, if it was. */
-  public Result<Done> outcomeOf(GroupName name, GroupChange.Admit admit) {
+  /** Why a rebalance would leave this join out; or, just after one, why it has. */
+  public Result<Done> canAdmit(GroupName name, GroupChange.Admit admit) {
     Group group = findOrEmpty(name);
     return group.memberWithNonce(admit.nonce()).isPresent()
         ? Result.ok(Done.DONE)
-        : group.canAdmit(admit);
+        : group.canAdmit(admit).then(allowed -> budget.check(group, admit));
+  }
+
+  /** Whether the vnode has room for a group's new layout. */
+  public Result<Done> canRelayout(GroupName name, GroupChange.Relayout relayout) {
+    return budget.check(findOrEmpty(name), relayout);
   }
 
   /** Whether a commit would change anything, or why it would fail. */
   public Result<Boolean> isChangedBy(GroupCommand.CommitCursor commit, Term term) {
-    return findToCommit(commit, term).then(group -> group.isChangedBy(commit));
+    return findToCommit(commit, term)
+        .then(group -> plan(group, commit))
+        .map(CommitEffect::changesAnything);
   }
 
   /** Whether a cursor's member had committed its positions by the time that it lost those keys. */
@@ -99,9 +107,10 @@ public final class GroupStateMachine {
 
   /** A group is made by its first member, and not by a change that outlived its deletion. */
   private Result<Done> rebalance(GroupName name, List<GroupChange> changes) {
-    Group next = findOrEmpty(name).rebalance(changes);
+    Group group = findOrEmpty(name);
+    Group next = group.rebalance(budget.affordable(group, changes));
     if (byName.containsKey(name) || !next.members().isEmpty()) {
-      byName.put(name, next);
+      keep(budget.trimmed(byName.get(name), next));
     }
     for (GroupChange change : changes) {
       if (change instanceof GroupChange.Remove(var member)) {
@@ -116,12 +125,20 @@ public final class GroupStateMachine {
   private Result<Done> commit(GroupCommand.CommitCursor commit, Term term) {
     return findToCommit(commit, term)
         .then(
-            group -> {
-              Result<Group> next = group.commit(commit);
-              return next instanceof Result.Ok<Group>(var same) && same == group
-                  ? Result.ok(Done.DONE)
-                  : keep(next);
-            });
+            group ->
+                plan(group, commit)
+                    .map(
+                        effect -> {
+                          Group next = group.apply(effect);
+                          if (next != group) {
+                            keep(next);
+                          }
+                          return Done.DONE;
+                        }));
+  }
+
+  private Result<CommitEffect> plan(Group group, GroupCommand.CommitCursor commit) {
+    return CommitEffect.plan(group, commit).then(budget::check);
   }
 
   /** A commit that is stale, or whose member is gone, may be the resend of one that took effect. */
@@ -147,12 +164,8 @@ public final class GroupStateMachine {
     return Result.ok(Done.DONE);
   }
 
-  private Result<Done> keep(Result<Group> changed) {
-    return changed.map(
-        group -> {
-          byName.put(group.name(), group);
-          return Done.DONE;
-        });
+  private void keep(Group group) {
+    budget.replace(byName.put(group.name(), group), group);
   }
 
   /** Refuses a group in use: its members would rejoin, recreate it, and get every record twice. */
@@ -162,7 +175,7 @@ public final class GroupStateMachine {
       if (group.idleSince(seen) instanceof Result.Failed<Done> inUse) {
         return inUse;
       }
-      byName.remove(name);
+      budget.replace(byName.remove(name), null);
       highestDeleted = seen.next().isAfter(highestDeleted) ? seen.next() : highestDeleted;
     }
     return Result.ok(Done.DONE);
@@ -199,8 +212,7 @@ public final class GroupStateMachine {
       case GroupSnapshotItem.MissedHeartbeat missedHeartbeat ->
           missedHeartbeats.apply(missedHeartbeat.change());
       case GroupSnapshotItem.Counters counters -> highestDeleted = counters.highestDeleted();
-      case GroupSnapshotItem.GroupEntry groupEntry ->
-          byName.put(groupEntry.group().name(), groupEntry.group());
+      case GroupSnapshotItem.GroupEntry groupEntry -> keep(groupEntry.group());
     }
   }
 }

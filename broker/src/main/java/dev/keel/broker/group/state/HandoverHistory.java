@@ -92,11 +92,20 @@ public record HandoverHistory(
         : Coverage.COMMITTED;
   }
 
+  /** Forgets all but so many handovers. */
+  HandoverHistory latest(int count) {
+    return trimmed(new ArrayList<>(kept), count);
+  }
+
   private HandoverHistory with(Handover latest) {
     List<Handover> all = new ArrayList<>(kept);
     all.add(latest);
+    return trimmed(all, MAX_KEPT);
+  }
+
+  private HandoverHistory trimmed(List<Handover> all, int count) {
     Generation from = completeFrom;
-    while (all.size() > MAX_KEPT
+    while (all.size() > count
         || (all.size() > 1 && all.stream().mapToInt(Handover::steps).sum() > MAX_STEPS)) {
       from = all.removeFirst().lastHeld().next();
     }

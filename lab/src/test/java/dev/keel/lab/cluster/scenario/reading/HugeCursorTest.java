@@ -60,11 +60,13 @@ class HugeCursorTest {
   }
 
   @Test
-  void aGroupLargerThanAFrameIsSavedAndRestored() {
-    List<TopicDescription> topics = createTopics(160);
+  void aGroupAsLargeAsItsVnodeAllowsIsSavedAndRestored() {
+    List<TopicDescription> topics = createTopics(32);
     Assignment member = join(topics, StartPosition.EARLIEST);
     StepFunction positions = comb(MOST_STEPS, 0, FAR);
-    topics.forEach(topic -> cluster.await(commit(member, topic, positions)));
+    topics.subList(0, 31).forEach(topic -> cluster.await(commit(member, topic, positions)));
+    assertThat(cluster.awaitFailure(commit(member, topics.getLast(), positions)).code())
+        .isEqualTo(ErrorCode.OVERLOADED);
 
     cluster.brokers().forEach(SimBroker::restart);
 

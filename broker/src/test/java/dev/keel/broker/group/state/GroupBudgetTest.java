@@ -1,0 +1,140 @@
+package dev.keel.broker.group.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.common.Done;
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.group.FencingToken;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.MemberId;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.TopicLayout;
+import dev.keel.protocol.topic.TopicName;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Whatever entries are applied, the arrays and ranges of a vnode's groups stay within 16 MiB. */
+class GroupBudgetTest {
+  private static final TopicName TOPIC = new TopicName("arrivals");
+  private static final TopicId ID = new TopicId(1);
+  private static final Term TERM = new Term(1);
+  private static final StepFunction FINE =
+      new StepFunction(
+          LongStream.range(0, DecodedCursor.MAX_STEPS).toArray(),
+          LongStream.range(0, DecodedCursor.MAX_STEPS).map(step -> step % 2).toArray());
+  private static final List<GroupName> NAMES =
+      IntStream.range(0, 600).mapToObj(i -> new GroupName("mine." + i)).toList();
+
+  private GroupStateMachine groups = new GroupStateMachine();
+  private long nonces;
+
+  @AfterEach
+  void theStateIsWithinTheBudget() {
+    assertThat(groups.all().stream().mapToLong(GroupBudgetTest::leastBytesOf).sum())
+        .isLessThanOrEqualTo(16 << 20);
+  }
+
+  @Test
+  void joinsFromFineCursors() {
+    NAMES.forEach(name -> join(name, FINE));
+  }
+
+  @Test
+  void commitsOfFineCursors() {
+    NAMES.forEach(name -> join(name, StepFunction.ZERO));
+
+    NAMES.forEach(name -> commit(name, FINE));
+  }
+
+  @Test
+  void handoversOfFineCursors() {
+    for (GroupName name : NAMES.subList(0, 30)) {
+      join(name, FINE);
+    }
+
+    for (int round = 0; round < 4; round++) {
+      for (Group group : List.copyOf(groups.all())) {
+        leave(group.name());
+        join(group.name(), FINE);
+      }
+    }
+  }
+
+  @Test
+  void splitsOfATopicWithManyGroups() {
+    NAMES.forEach(name -> join(name, StepFunction.ZERO));
+
+    var wide = new GroupChange.Relayout(new TopicLayout(TOPIC, ID, 2, KeyRange.cut(1024)));
+    NAMES.forEach(name -> rebalance(name, wide));
+  }
+
+  @Test
+  void aRestoredReplicaHasNoMoreRoom() {
+    for (GroupName name : NAMES) {
+      join(name, FINE);
+      groups = groups.select(all -> true);
+    }
+  }
+
+  @Test
+  void anEarlierGroupGoesOnAndADeletionMakesRoom() {
+    GroupName billing = new GroupName("billing");
+    join(billing, StepFunction.ZERO);
+    NAMES.forEach(name -> join(name, FINE));
+
+    leave(billing);
+    join(billing, StepFunction.ZERO);
+    assertThat(commit(billing, StepFunction.flat(9))).isEqualTo(Result.ok(Done.DONE));
+
+    assertThat(groups.find(NAMES.getLast())).isInstanceOf(Result.Failed.class);
+    GroupName first = NAMES.getFirst();
+    leave(first);
+    groups.apply(new GroupCommand.Delete(first, groups.generationOf(first)), TERM);
+    join(NAMES.getLast(), FINE);
+    assertThat(groups.find(NAMES.getLast())).isInstanceOf(Result.Ok.class);
+  }
+
+  private void join(GroupName name, StepFunction start) {
+    var subscription =
+        new GroupChange.Admit.Subscription(new TopicLayout(TOPIC, ID, 1, KeyRange.cut(1)), start);
+    rebalance(
+        name, GroupChange.Admit.of(nonces++, List.of(subscription), groups.generationOf(name)));
+  }
+
+  private void leave(GroupName name) {
+    rebalance(name, new GroupChange.Remove(memberOf(name)));
+  }
+
+  private void rebalance(GroupName name, GroupChange change) {
+    groups.apply(new GroupCommand.Rebalance(name, List.of(change)), TERM);
+  }
+
+  private Result<Done> commit(GroupName name, StepFunction positions) {
+    var token = new FencingToken(TERM, groups.generationOf(name));
+    var issuer = new DecodedCursor.Issuer(name, token.generation(), memberOf(name));
+    var cursor = new DecodedCursor(Map.of(ID, positions), issuer);
+    return groups.apply(
+        new GroupCommand.CommitCursor(name, memberOf(name), token, cursor, false), TERM);
+  }
+
+  private MemberId memberOf(GroupName name) {
+    return ((Result.Ok<Group>) groups.find(name)).value().members().getFirst().id();
+  }
+
+  /** A step is two longs, and a range is an object of two longs. */
+  private static long leastBytesOf(Group group) {
+    SubscribedTopic topic = group.subscribedTopics().getFirst();
+    long steps =
+        topic.cursor().starts().length
+            + group.handovers().kept().stream().mapToLong(HandoverHistory.Handover::steps).sum();
+    return 16 * steps + 32L * topic.layout().ranges().size();
+  }
+}
