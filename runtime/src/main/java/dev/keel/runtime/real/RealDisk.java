@@ -12,9 +12,12 @@ import java.io.UncheckedIOException;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -170,13 +173,23 @@ public final class RealDisk implements Disk, AutoCloseable {
   }
 
   private List<String> names() throws IOException {
+    List<String> names = new ArrayList<>();
     try (Stream<Path> entries = Files.list(directory)) {
-      return entries
-          .filter(Files::isRegularFile)
-          .map(path -> path.getFileName().toString())
-          .filter(name -> !name.equals(DirectoryLock.FILE))
-          .sorted()
-          .toList();
+      for (Path entry : entries.toList()) {
+        if (!entry.endsWith(DirectoryLock.FILE) && isFile(entry)) {
+          names.add(entry.getFileName().toString());
+        }
+      }
+    }
+    return names.stream().sorted().toList();
+  }
+
+  /** A failure to look is not taken for absence, which would pass for damage. */
+  private static boolean isFile(Path entry) throws IOException {
+    try {
+      return Files.readAttributes(entry, BasicFileAttributes.class).isRegularFile();
+    } catch (NoSuchFileException deletedMeanwhile) {
+      return false;
     }
   }
 

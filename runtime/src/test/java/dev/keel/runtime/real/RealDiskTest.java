@@ -43,6 +43,15 @@ class RealDiskTest {
   }
 
   @Test
+  @EnabledOnOs(OS.LINUX)
+  void aFileThatCannotBeLookedAtFailsTheListing() throws IOException {
+    Files.createSymbolicLink(root.resolve("loop"), root.resolve("loop"));
+    try (RealDisk disk = RealDisk.open(root)) {
+      assertThatThrownBy(disk::list).isInstanceOf(UncheckedIOException.class);
+    }
+  }
+
+  @Test
   void anUncachedFileTakesWritesAndReadsOfAnySizeAnywhere() {
     var random = new SplittableRandom(1);
     byte[] model = new byte[6 << 20];
