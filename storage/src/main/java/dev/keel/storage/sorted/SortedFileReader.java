@@ -115,11 +115,14 @@ final class SortedFileReader implements AutoCloseable {
   }
 
   private List<IndexEntry> rootOf(SortedRun run) {
-    return roots.computeIfAbsent(
-        run.rootOffset(),
-        absent ->
-            attempt(run, () -> readRoot(run), CopyVersionId.LOWEST, CopyVersionId.HIGHEST)
-                .orElse(List.of()));
+    // A failure is not remembered, since the next read may succeed.
+    List<IndexEntry> root =
+        roots.computeIfAbsent(
+            run.rootOffset(),
+            absent ->
+                attempt(run, () -> readRoot(run), CopyVersionId.LOWEST, CopyVersionId.HIGHEST)
+                    .orElse(null));
+    return root != null ? root : List.of();
   }
 
   private List<IndexEntry> readRoot(SortedRun run) {
