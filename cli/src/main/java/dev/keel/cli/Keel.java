@@ -15,6 +15,7 @@ import dev.keel.cli.terminal.ErrorReporter;
 import dev.keel.cli.terminal.KeelVersion;
 import dev.keel.cli.terminal.ServerOption;
 import dev.keel.cli.terminal.SignalHandler;
+import java.security.Security;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -76,7 +77,14 @@ public final class Keel {
   private Keel() {}
 
   public static void main(String[] arguments) {
+    keepHostNamesBriefly();
     SignalHandler.exit(commandLine().execute(arguments));
+  }
+
+  /** A broker may return under its name at another IP address. The JVM would not look for 30 s. */
+  private static void keepHostNamesBriefly() {
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
   }
 
   private static CommandLine commandLine() {

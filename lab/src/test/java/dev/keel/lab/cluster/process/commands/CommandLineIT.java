@@ -13,6 +13,11 @@ import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
 import dev.keel.lab.cluster.process.fixture.Sandbox;
 import dev.keel.lab.cluster.process.fixture.TestProcess;
 import dev.keel.protocol.cluster.VersionRange;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -115,6 +120,42 @@ class CommandLineIT {
 
     assertThat(member.stop(signal).lines()).isEqualTo(sent);
     assertThat(lagOfEmptyGroup(signal)).isZero();
+  }
+
+  @Test
+  void aClosedInputIsEmpty() {
+    keel("topic create unfed").lines();
+
+    assertThat(shell("\"$0\" produce unfed --server " + CLUSTER.servers() + " <&-").lines())
+        .containsExactly("Stored 0 records.");
+  }
+
+  /** Brokers look names up as the command does. The JVM's own cache would outlast the wait. */
+  @Test
+  void aHostNameThatMovesIsLookedUpAgain() throws IOException {
+    int port = Integer.parseInt(CLUSTER.servers().split("[:,]", -1)[1]);
+    Path hosts = CLUSTER.sandbox().directory().resolve("hosts");
+    Files.writeString(hosts, "127.0.0.2 keel-0\n");
+    TestProcess status;
+    try (var oldHost = new ServerSocket(port, 1, InetAddress.getByName("127.0.0.2"))) {
+      oldHost.setSoTimeout(60_000);
+      status =
+          CLUSTER
+              .sandbox()
+              .keel(
+                  Map.of("KEEL_JAVA_OPTS", "-Djdk.net.hosts.file=" + hosts),
+                  "cluster",
+                  "status",
+                  "--wait",
+                  "25s",
+                  "--server",
+                  "keel-0:" + port);
+      oldHost.accept().close();
+    }
+
+    Files.writeString(hosts, "127.0.0.1 keel-0\n");
+
+    assertThat(status.finish().lines()).isNotEmpty();
   }
 
   @Test
