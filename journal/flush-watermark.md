@@ -14,24 +14,17 @@ was sharing ([raw](flush-watermark/costs.csv)).
 | For each group | Median, µs | CPU, µs | After the process dies | After a power cut |
 |---|---|---|---|---|
 | nothing | 83 to 101 | 40 to 53 | no cover | no cover |
-| **write the watermark to the page cache, and fsync it in the background** | 87 to 92 | 33 to 40 | every acknowledgment | up to its last fsync |
-| write and fsync the watermark | 170 to 195 | 66 to 73 | every acknowledgment | every acknowledgment |
+| write the watermark to the page cache, and fsync it in the background | 87 to 92 | 33 to 40 | every acknowledgment | up to its last fsync |
+| **write and fsync the watermark** | 170 to 195 | 66 to 73 | every acknowledgment | every acknowledgment |
 | doublewrite to a second file, on a second thread | 184 to 210 | 126 to 146 | the same | the same |
 | doublewrite to the head of the journal file, under one fsync | 128 to 154 | 53 to 66 | the same, but for a missing file | the same, but for a missing file |
 
-The second was built. Its cost is within the noise, where each option that also covers a power cut adds 40% to 120% to every flush.
-No whole broker was benchmarked with any of them. A wrong guess: a parallel fsync was expected to hide its latency, and was slower than a serial one.
-
-The background fsync is followed by a pause of nine times its length, from 50 ms to 1 s, so that it takes little of a slow disk. The
-watermark replaces the empty unit that used to follow a second after the last write.
+The second was built first, and [lost acknowledged records](bugs/01-watermark-not-durable.md) when a power cut and damage came together. **The third is built now**, and adds about
+as much again to every flush. A wrong guess: a parallel fsync was expected to hide its latency, and was slower than a serial one.
 
 ## What it cannot catch
 
-- **A power cut together with damage to only the last writes before it**: those since the watermark's last fsync, which is 50 ms and two
-  fsyncs on a healthy disk, and up to 1 s and two fsyncs after a slow one. To close this, call `flush` in `FlushWatermarkFile.advanceTo`, at the price of the table's third row.
-- **Damage to the watermark as well**, or a restored copy of both. A watermark with a wrong checksum may be a torn write, so it accuses nothing.
-
-Both are left to the [peers' marks](rollback-detection.md).
+A restored copy of both the journal and the watermark. That is left to the [peers' marks](rollback-detection.md).
 
 ## A test that was replaced
 

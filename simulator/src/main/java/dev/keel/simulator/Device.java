@@ -43,8 +43,17 @@ final class Device {
   }
 
   void flush(Runnable undo) {
+    flush(maxExtraFlushNanos, undo);
+  }
+
+  /** A flush that {@link #slowFlushesBy} does not slow. */
+  void flushPromptly(Runnable undo) {
+    flush(0, undo);
+  }
+
+  private void flush(long mostExtraNanos, Runnable undo) {
     boolean slow = timeline.random().nextInt(FLUSHES_PER_SLOW_ONE) == 0;
-    record((slow ? SLOW_FLUSH : usualFlush).stretchedBy(maxExtraFlushNanos), undo);
+    record((slow ? SLOW_FLUSH : usualFlush).stretchedBy(mostExtraNanos), undo);
   }
 
   void setUsualFlush(Latency latency) {

@@ -134,6 +134,11 @@ public final class Drive {
     device.slowFlushesBy(most.toNanos());
   }
 
+  /** Spares one file from {@link #slowFlushesBy}. */
+  public void keepFlushesPrompt(String file) {
+    inode(file).keepFlushesPrompt();
+  }
+
   /** Whether some call has begun and has yet to return. */
   public boolean isBusy() {
     return device.isBusy();

@@ -23,6 +23,7 @@ final class Inode {
   private final Sectors sectors = new Sectors();
   private long size;
   private boolean unreadable;
+  private boolean prompt;
 
   /** Oldest first. */
   private List<Change> unflushed = new ArrayList<>();
@@ -56,6 +57,10 @@ final class Inode {
   void flipBit(long offset, int bit) {
     check(offset < size, "only what a file holds can rot");
     sectors.flipBit(offset, bit);
+  }
+
+  void keepFlushesPrompt() {
+    prompt = true;
   }
 
   void failReads() {
@@ -124,7 +129,12 @@ final class Inode {
       throw new UncheckedIOException(
           "Cannot flush: Input/output error", new SyncFailedException(""));
     }
-    device.flush(() -> unflushed = flushed);
+    Runnable undo = () -> unflushed = flushed;
+    if (prompt) {
+      device.flushPromptly(undo);
+    } else {
+      device.flush(undo);
+    }
   }
 
   boolean hasFailedFlushChanges() {

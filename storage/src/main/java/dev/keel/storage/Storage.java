@@ -78,11 +78,10 @@ public record Storage(
         new JournalRecovery(checkpoint.sortedUnits(), localSegments, encoder, trimmer);
     long flushedUnits = Math.max(checkpoint.sortedUnits(), FlushWatermarkFile.read(disk));
     JournalFileStart next = JournalReplay.run(disk, keepFrom, flushedUnits, recovery::replay);
+    FlushWatermarkFile watermark = FlushWatermarkFile.open(disk, next.unit());
     recovered.accept(next.unit());
     checkpoint.deleteUnreferencedFiles(disk);
 
-    var watermark =
-        new FlushWatermarkFile(disk, journalLoop, host.newLoop("watermark"), next.unit());
     Journal journal =
         new Journal(disk, journalLoop, settings.journal(), preallocator, next, watermark, trimmer);
     JournalledSegmentStore segments =

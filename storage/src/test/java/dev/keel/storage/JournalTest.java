@@ -95,6 +95,7 @@ class JournalTest {
   @Test
   void aWholeUnitBehindATornOneNeverComesBack() {
     fixture.flush();
+    Bytes watermark = fixture.contents(FlushWatermarkFile.FILE);
     // These two arrive while the journal is busy making its first file, and so share a flush.
     Batch torn = fixture.append(SEGMENT, 100);
     fixture.world.runFor(Duration.ofNanos(200_000));
@@ -102,7 +103,7 @@ class JournalTest {
     fixture.flush();
     fixture.machine.cutPower();
     // A group that is torn never reaches the watermark.
-    fixture.lose(FlushWatermarkFile.FILE);
+    fixture.putBack(FlushWatermarkFile.FILE, watermark);
     fixture.flipBitOf(torn.records(), FileKind.JOURNAL);
 
     fixture.start();

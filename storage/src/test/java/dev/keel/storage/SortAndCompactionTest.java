@@ -9,6 +9,7 @@ import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.storage.format.FileKind;
+import dev.keel.storage.journal.FlushWatermarkFile;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -195,6 +196,7 @@ class SortAndCompactionTest {
     fixture.segments().delete(FIRST);
     fixture.idle();
 
-    assertThat(fixture.diskBytes()).isLessThan(1_000);
+    long watermarkBytes = fixture.machine.drive().sizeOf(FlushWatermarkFile.FILE);
+    assertThat(fixture.diskBytes() - watermarkBytes).isLessThan(1_000);
   }
 }

@@ -10,6 +10,7 @@ import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFile;
 import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
 import dev.keel.simulator.Machine;
@@ -228,6 +229,13 @@ final class StorageFixture {
   void lose(String name) {
     machine.disk().delete(name);
     machine.disk().flushDirectory();
+  }
+
+  void putBack(String name, Bytes contents) {
+    try (DiskFile file = machine.disk().open(name)) {
+      file.write(0, contents.buffer());
+      file.flush();
+    }
   }
 
   void flipBit(String name, int offset) {

@@ -30,6 +30,8 @@ class DocumentsTest {
     List<Path> unlisted = new ArrayList<>(MarkdownLink.documentsUnder(HOME.resolve("journal")));
 
     MarkdownLink.in(index).forEach(link -> unlisted.remove(link.target()));
+    MarkdownLink.in(HOME.resolve("journal/bugs.md"))
+        .forEach(link -> unlisted.remove(link.target()));
 
     assertThat(unlisted).containsExactly(index);
   }

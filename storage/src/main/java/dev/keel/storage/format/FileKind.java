@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
  * version and one value.
  */
 public enum FileKind {
-  JOURNAL("journal", 0x4b4a4e4c, 4),
+  JOURNAL("journal", 0x4b4a4e4c, 5),
   SORTED("sorted", 0x4b535254, 4),
   CHECKPOINT("checkpoint", 0x4b43504b, 6),
   CATALOG("catalog", 0x4b434154, 2);

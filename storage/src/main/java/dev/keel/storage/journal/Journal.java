@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * dropped can never reappear.
  *
  * <p>On a full disk a group waits, and is written again at the same offset, with any units that
- * have come since.
+ * have come since. If only its watermark found no room, only that is written again.
  */
 public final class Journal {
 
@@ -52,6 +52,12 @@ public final class Journal {
   private final Deferred commit;
   private final ByteBuffer buffer;
   private final List<Submission> waiting = new ArrayList<>();
+
+  /**
+   * The first of the waiting units, if they are in the file and the watermark has yet to say so.
+   */
+  private List<JournalUnit> written = List.of();
+
   private @Nullable JournalFile current;
   private @Nullable JournalFile spare;
   private JournalFileStart start = JournalFileStart.FIRST;
@@ -124,18 +130,25 @@ public final class Journal {
   }
 
   private void commit() {
-    List<JournalUnit> group;
     try {
-      group = write(current != null ? current : moveToNewFile());
+      if (written.isEmpty()) {
+        written = write(current != null ? current : moveToNewFile());
+      }
+      watermark.advanceTo(flushedUnits + written.size());
     } catch (DiskFullException e) {
       awaitFreeSpace();
       return;
     }
     awaitingFreeSpace = false;
-    flushedUnits += group.size();
-    group.forEach(observer::onFlushed);
-    waiting.forEach(submission -> submission.flushed().accept(flushedUnits));
-    waiting.clear();
+    flushedUnits += written.size();
+    written.forEach(observer::onFlushed);
+    List<Submission> flushed = waiting.subList(0, written.size());
+    written = List.of();
+    flushed.forEach(submission -> submission.flushed().accept(flushedUnits));
+    flushed.clear();
+    if (!waiting.isEmpty()) {
+      commit.request();
+    }
     observer.afterCommit(this);
     rollIfFull(requireNonNull(current));
   }
@@ -149,7 +162,6 @@ public final class Journal {
     JournalPadding.after(group, file.usedBytes(), settings.pageBytes())
         .ifPresent(padding -> group.add(group.removeLast().with(padding)));
     file.write(group, buffer);
-    watermark.advanceTo(flushedUnits + group.size());
     return group;
   }
 

@@ -63,7 +63,7 @@ final class JournalFile {
 
   private void put(ChunkWriter out, JournalUnit unit, long flushedUnits) {
     new JournalUnitHeader(unit.number(), flushedUnits, unit.bodyBytes()).put(out, salt);
-    out.putLong(salt);
+    out.putLong(JournalUnitHeader.bodySalt(salt));
     for (JournalEntry entry : unit.entries()) {
       entry.put(out);
     }

@@ -95,7 +95,7 @@ public final class JournalReplay {
       ByteBuffer body =
           ChunkReader.find(bytes, offset + JournalUnitHeader.BYTES, header.bodyBytes())
               .orElse(null);
-      if (body == null || body.getLong() != salt) {
+      if (body == null || body.getLong() != JournalUnitHeader.bodySalt(salt)) {
         return offset;
       }
       check(header.number() == nextUnit, "no unit is in the journal twice");

@@ -88,7 +88,7 @@ record CompoundFaults(
 
   private void loseTailOfOne(
       ActiveFaults.ActiveFault slow, SimBroker victim, SimBroker partner, List<SimBroker> others) {
-    if (slow.isInForce() && disks.mayLoseJournalTail(victim)) {
+    if (slow.isInForce() && disks.mayLoseJournalTail()) {
       slow.end();
       others.forEach(broker -> simCrashFaults.cutPower(broker, context.random().millis(5, 300)));
       simCrashFaults.cutPower(partner, context.random().millis(3_000, 6_000));

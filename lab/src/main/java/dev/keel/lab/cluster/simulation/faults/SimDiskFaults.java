@@ -166,16 +166,20 @@ final class SimDiskFaults {
     damage(victim, "truncate", Drive::truncateSomeFile);
   }
 
-  boolean mayLoseJournalTail(SimBroker victim) {
-    return diskDamageLimit.isRepaired() && victim.machine().isRunning();
+  boolean mayLoseJournalTail() {
+    return diskDamageLimit.isRepaired();
   }
 
-  /** Kills the broker, truncates or zeroes the end of its journal, and starts it again at once. */
+  /** Stops the broker dead, truncates or zeroes the end of its journal, and starts it again. */
   void loseJournalTail(SimBroker victim) {
     diskDamageLimit.begin(victim);
     Machine machine = victim.machine();
     Drive drive = machine.drive();
-    machine.kill();
+    if (random.oneIn(2)) {
+      machine.kill();
+    } else {
+      machine.cutPower();
+    }
     FileKind.JOURNAL.numbers(machine.disk()).reversed().stream()
         .map(FileKind.JOURNAL::fileName)
         .filter(file -> drive.filledBytesOf(file) > FileKind.HEADER_BYTES)
@@ -212,8 +216,7 @@ final class SimDiskFaults {
       case 1 -> deed.accept(FileKind.SORTED::owns);
       case 2 -> deed.accept(isJournal.negate());
       default -> {
-        // A machine that is down may have lost its flush watermark to a power cut.
-        deed.accept(machine.isRunning() ? isJournal : FileKind.SORTED::owns);
+        deed.accept(isJournal);
         if (machine.isRunning() && random.oneIn(2)) {
           machine.kill();
           simCrashFaults.start(victim);

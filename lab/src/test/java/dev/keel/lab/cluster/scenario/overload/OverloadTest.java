@@ -18,6 +18,7 @@ import dev.keel.protocol.record.RecordPacker;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.simulator.Machine;
 import dev.keel.storage.StorageSettings;
+import dev.keel.storage.journal.FlushWatermarkFile;
 import dev.keel.storage.journal.JournalSettings;
 import dev.keel.storage.sorted.SortedFileSettings;
 import java.time.Duration;
@@ -103,6 +104,16 @@ class OverloadTest {
     assertThat(outcome.stored()).isGreaterThan(17_000);
   }
 
+  /** Each group now pays two slow fsyncs, which costs about a third. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void disksOnWhichTheWatermarkIsSlowTooKeepTheirPace(long seed) {
+    Outcome outcome = overloadSlowDisks(new SimCluster(seed, 3, quarter()));
+
+    assertThat(outcome.refusals()).isEmpty();
+    assertThat(outcome.stored()).isGreaterThan(11_000);
+  }
+
   /** A sixteenth of the usual, so that it is soon overloaded. */
   private static StorageSettings sixteenth(int largeBatchBytes, int stepBytes) {
     return sixteenth(largeBatchBytes, stepBytes, 1);
@@ -158,9 +169,20 @@ class OverloadTest {
         usual.catalogRows());
   }
 
-  /** Offers far more than they can take, and sees that they keep their pace. */
+  /**
+   * The limits in these tests compare the sorter with a journal that pays one slow fsync for each
+   * group. So the watermark's is left quick.
+   */
   private static Outcome overloadSlowDisks(long seed, StorageSettings settings) {
     SimCluster cluster = new SimCluster(seed, 3, settings);
+    cluster
+        .brokers()
+        .forEach(broker -> broker.machine().drive().keepFlushesPrompt(FlushWatermarkFile.FILE));
+    return overloadSlowDisks(cluster);
+  }
+
+  /** Offers far more than they can take, and sees that they keep their pace. */
+  private static Outcome overloadSlowDisks(SimCluster cluster) {
     ClientRequestCounter clientRequestCounter = new ClientRequestCounter(cluster);
     cluster.createTopic(
         "arrivals",

@@ -1,0 +1,14 @@
+# 01. A power cut and damage on one disk lost an acknowledged record, or moved a committed cursor back
+
+**Showed:** All brokers lost power, and one bit of one disk's last journal write was wrong. An acknowledged record was gone, and nothing reported it. A journal that lost its end together with its `watermark` file did the same.
+
+**Cause:** The [flush watermark](../flush-watermark.md) was fsynced in the background, after the acknowledgment, and one that was missing or broken counted as 0. So the damaged group passed for a torn one, and its broker helped to seal the record out.
+
+**Fix:** The journal's thread fsyncs the watermark before it acknowledges anything, votes and fences included. The watermark's own thread is gone. The file has two slots, written in turn, so that a torn write can be told from damage. A missing watermark beside a journal is damage.
+An fsync on a second thread, overlapping the next group, was tried too. On the simulator's slow disks it stored a third less than the serial one.
+
+**Test:** `PowerCutAndDamageTest`, `JournalTailAndWatermarkTest` and `FlushWatermarkTest`. `simulate` now damages journals at a power cut, and while their broker is down.
+
+**Cost:** Two fsyncs for each group. Where a flush takes up to 60 ms, a simulated cluster stores 12,200 to 12,500 large records where it stored 18,600 to 19,300.
+`OverloadTest`'s limits compare the sorter with a journal that pays one slow fsync, so they now leave the watermark's quick, and a new case slows it too.
+One wrong bit in the watermark of a stopped broker can cost its disk, as one in its journal does. The journal's format is now version 5, and older data is refused.
