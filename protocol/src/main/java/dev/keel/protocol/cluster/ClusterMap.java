@@ -80,7 +80,7 @@ public record ClusterMap(
   }
 
   public ZoneRule zoneRule() {
-    return Roster.of(roster).zoneRule();
+    return Roster.of(roster).zoneRule().whileDeparting(departures.keySet());
   }
 
   public Copysets copysets() {
@@ -88,8 +88,9 @@ public record ClusterMap(
   }
 
   /**
-   * The brokers of the zones that are wholly lost, if fewer than three zones remain. They keep
-   * their places on the roster and in replica sets, since their replicas have nowhere else to go.
+   * The brokers of the zones that are wholly lost, if fewer than three zones remain. Unless
+   * drained, they keep their places on the roster and in replica sets, since their replicas have
+   * nowhere else to go.
    */
   public List<DiskId> awaited() {
     List<Broker> serving = serving();
@@ -101,6 +102,7 @@ public record ClusterMap(
             .flatMap(broker -> Stream.ofNullable(broker.zone()))
             .collect(Collectors.toSet());
     return lost.stream()
+        .filter(disk -> !isDraining(disk))
         .filter(
             disk -> zoneRule().zoneOf(disk).filter(zone -> !remaining.contains(zone)).isPresent())
         .toList();

@@ -1,12 +1,12 @@
 package dev.keel.protocol.cluster;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -20,16 +20,43 @@ public final class ZoneRule {
 
   private static final int LARGE_ROOT_REPLICAS = 5;
 
-  private final Map<DiskId, Zone> zones = new HashMap<>();
+  private final Map<DiskId, Zone> zones;
+  private final Map<Zone, Integer> zoneSizes;
   private final int zoneCount;
 
   public ZoneRule(List<Broker> brokers) {
+    zones = new HashMap<>();
+    zoneSizes = new HashMap<>();
     for (Broker broker : brokers) {
       if (broker.zone() != null) {
         zones.put(broker.disk(), broker.zone());
+        zoneSizes.merge(broker.zone(), 1, Integer::sum);
       }
     }
-    zoneCount = Math.max(1, Set.copyOf(zones.values()).size() + brokers.size() - zones.size());
+    zoneCount = Math.max(1, zoneSizes.size() + brokers.size() - zones.size());
+  }
+
+  private ZoneRule(ZoneRule whole, int zoneCount) {
+    this.zones = whole.zones;
+    this.zoneSizes = whole.zoneSizes;
+    this.zoneCount = zoneCount;
+  }
+
+  /**
+   * The rule while these brokers depart. A zone that they leave empty has no share, unless three
+   * zones are named: such a cluster outlives a zone's loss, and no drain may take that away.
+   */
+  ZoneRule whileDeparting(Collection<DiskId> departing) {
+    if (departing.isEmpty() || zoneSizes.size() >= REPLICAS) {
+      return this;
+    }
+    Map<Zone, Integer> left = new HashMap<>(zoneSizes);
+    int emptied = 0;
+    for (DiskId disk : departing) {
+      Zone zone = zones.get(disk);
+      emptied += zone == null || left.merge(zone, -1, Integer::sum) == 0 ? 1 : 0;
+    }
+    return new ZoneRule(this, Math.max(1, zoneCount - emptied));
   }
 
   public int zoneCount() {

@@ -132,7 +132,8 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
         && next.zoneRule().countSpread(next.staying().stream()) < ZoneRule.REPLICAS) {
       return Result.refused(
           ErrorCode.CONFLICT,
-          "Its replicas would have nowhere to go: first add a broker, in the same zone if it has one.");
+          "Its replicas would have nowhere to go: first add a broker, in the same zone if it has one."
+              + " If its zone is a mistake, start it, or an empty broker with its id, in the right one.");
     }
     return setMap(next.inNextEpoch());
   }
