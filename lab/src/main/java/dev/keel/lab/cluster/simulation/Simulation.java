@@ -71,6 +71,7 @@ public final class Simulation {
         runLog.note("filling every disk");
         new FullClusterCheck(cluster).run();
       } else {
+        new ZoneLoss(cluster, runLog).play();
         new MajorityLoss(cluster, runLog).play();
       }
     } catch (RuntimeException | AssertionError e) {

@@ -33,6 +33,7 @@ class SimulationTest {
         .containsKeys(names("faults", SimFaults.KINDS.toArray(FaultKind[]::new)))
         .containsKeys(names("drains", DrainEnd.values()))
         .containsKeys(names("remedies", MajorityLoss.Remedy.values()))
+        .containsKeys(names("zone_losses", ZoneLoss.During.values()))
         .containsKeys(names("vnode_splits", RandomVnodeSplits.Moved.values()))
         .containsKeys(names("access_tokens", RandomAccessTokens.Fate.values()))
         .containsKeys(names("snapshot", SnapshotCase.values()))
