@@ -78,7 +78,7 @@ public final class RaftHost {
     this.self = self;
     this.unclaimedLogs = new HashMap<>(raftLogs.takeRecovered());
     raftLogs.onRewriteRequested(this::rewriteLog);
-    context.clock().schedule(FollowerProgressTracker.TICK_MILLIS, this::tick);
+    context.clock().schedule(this, FollowerProgressTracker.TICK_MILLIS, this::tick);
   }
 
   /**
@@ -219,7 +219,7 @@ public final class RaftHost {
   }
 
   private void tick() {
-    context.clock().schedule(FollowerProgressTracker.TICK_MILLIS, this::tick);
+    context.clock().schedule(this, FollowerProgressTracker.TICK_MILLIS, this::tick);
     int allowed = Math.min(transfersBegun + 1, MAX_TRANSFERS_AT_ONCE);
     transfersBegun = 0;
     for (RaftReplica<?, ?> replica : replicas.values()) {

@@ -83,6 +83,40 @@ class CatchUpTest {
   }
 
   @Test
+  void aBatchThatIsSlowToArriveIsSentOnce() {
+    cluster.converge(BUSY);
+    cluster.transport.hold(packet -> packet.to().equals(laggard.disk()));
+
+    cluster.commit(BUSY, 1, 1_000);
+    world.runFor(ofMillis(400));
+
+    assertThat(cluster.transport.takeHeld())
+        .filteredOn(packet -> packet.bytes().length() > 1_000)
+        .hasSize(1);
+    cluster.transport.heal();
+    cluster.converge(BUSY);
+  }
+
+  @Test
+  void aFollowerThatLagsTooFarIsSentANewSnapshotInPlaceOfEntries() {
+    cluster.commit(BUSY, 1, 0);
+    cluster.converge(BUSY);
+    cluster.transport.hold(
+        packet -> packet.to().equals(laggard.disk()) && packet.bytes().length() > 1_000);
+    cluster.commit(BUSY, 15, 100_000);
+    cluster.transport.heal();
+    cluster.converge(BUSY);
+    assertThat(laggard.replica(BUSY).stateMachine().restores()).isZero();
+
+    cluster.transport.hold(
+        packet -> packet.to().equals(laggard.disk()) && packet.bytes().length() > 1_000);
+    cluster.commit(BUSY, 40, 100_000);
+    cluster.transport.heal();
+    cluster.converge(BUSY);
+    assertThat(laggard.replica(BUSY).stateMachine().restores()).isPositive();
+  }
+
+  @Test
   void aNewLeaderFindsALaggardsPlaceInFewRoundTrips() {
     cluster.kill(laggard);
     cluster.commit(BUSY, 1_000, 0);

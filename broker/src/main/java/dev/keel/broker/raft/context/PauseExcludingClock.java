@@ -28,7 +28,7 @@ public final class PauseExcludingClock {
   private static final long MAX_STEP_NANOS =
       TimeUnit.MILLISECONDS.toNanos(RaftTimings.HEARTBEAT_MILLIS);
 
-  private record ScheduledTask(long dueMillis, long order, Runnable task) {}
+  private record ScheduledTask(long dueMillis, long order, Object owner, Runnable task) {}
 
   private final Loop loop;
   private final Queue<ScheduledTask> scheduled =
@@ -52,12 +52,16 @@ public final class PauseExcludingClock {
     loop.every(TICK, this::tick);
   }
 
-  public void schedule(long delayMillis, Runnable task) {
+  public void schedule(Object owner, long delayMillis, Runnable task) {
     long dueMillis = millis() + Math.max(1, delayMillis);
     if (delayMillis == RaftTimings.HEARTBEAT_MILLIS) {
       dueMillis -= dueMillis % RaftTimings.HEARTBEAT_MILLIS;
     }
-    scheduled.add(new ScheduledTask(dueMillis, scheduledCount++, task));
+    scheduled.add(new ScheduledTask(dueMillis, scheduledCount++, owner, task));
+  }
+
+  public void cancelAll(Object owner) {
+    scheduled.removeIf(each -> each.owner().equals(owner));
   }
 
   private void tick() {

@@ -120,6 +120,15 @@ public final class EntryApplier<C, R> implements io.microraft.statemachine.State
     return Commands.NONE;
   }
 
+  @Override
+  public long sizeOf(Object operationOrChunk) {
+    return switch (operationOrChunk) {
+      case Bytes chunk -> chunk.length();
+      case RaftEntryPayload payload -> payload.bytes();
+      default -> 0;
+    };
+  }
+
   private void measure(List<Bytes> stateChunks) {
     check(!stateChunks.isEmpty(), "a snapshot has at least one chunk");
     check(

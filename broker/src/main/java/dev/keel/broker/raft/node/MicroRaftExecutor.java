@@ -33,9 +33,10 @@ final class MicroRaftExecutor implements RaftNodeExecutor, Transport {
     this.onTimer = onTimer;
   }
 
-  /** No task runs after this, and so no timer is set again. */
+  /** No task runs after this, and no timer is left to keep the node on the heap. */
   void close() {
     closed = true;
+    clock.cancelAll(this);
   }
 
   /** Runs one task, or says that there is none. */
@@ -72,6 +73,7 @@ final class MicroRaftExecutor implements RaftNodeExecutor, Transport {
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {
     clock.schedule(
+        this,
         unit.toMillis(delay),
         () -> {
           tasks.add(task);
