@@ -1,5 +1,7 @@
 # Producers beyond the table
 
+Since [bug 36](bugs/36-producer-tables-multiply.md) a topic has one table, and not one for each range.
+
 ## The problem
 
 A range's table of producers must fit in one message, so it held 50,000 and dropped the longest silent. A resend from one of those was

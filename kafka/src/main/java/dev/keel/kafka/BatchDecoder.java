@@ -87,7 +87,7 @@ final class BatchDecoder {
     }
     if (decoded.isEmpty()
         || decoded.size() != batch.countOrNull()
-        || (batch.hasProducerId() && batch.baseSequence() < 0)) {
+        || (batch.hasProducerId() && (batch.baseSequence() < 0 || batch.producerEpoch() < 0))) {
       throw new InvalidRecordException("The batch's header does not fit its records.");
     }
     heapBytes += (long) (elements - elementsBefore) * HEAP_BYTES_PER_ELEMENT;
@@ -109,6 +109,9 @@ final class BatchDecoder {
       throw new RecordTooLargeException(
           "A request may hold " + MAX_RECORDS_AND_HEADERS + " records and headers.");
     }
+    if (read.headers().length > 0) {
+      requireTextNames(body.slice(start, body.position() - start));
+    }
     NewRecord record =
         new NewRecord(bytesOf(read.key()), bytesOf(read.value()), textOf(read.headers()));
     requireWithinLimit(RecordPacker.sizeOf(record));
@@ -119,6 +122,31 @@ final class BatchDecoder {
     if (recordBytes > maxRecordBytes) {
       throw new RecordTooLargeException("A record may hold at most " + maxRecordBytes + " bytes.");
     }
+  }
+
+  /** Kafka's parser has accepted the record, but replaces what is not UTF-8 in a header's name. */
+  private static void requireTextNames(ByteBuffer record) {
+    ByteUtils.readVarint(record); // Its length,
+    record.get(); // attributes,
+    ByteUtils.readVarlong(record); // timestamp,
+    ByteUtils.readVarint(record); // offset,
+    takeField(record); // key,
+    takeField(record); // and value.
+    for (int left = ByteUtils.readVarint(record); left > 0; left--) {
+      try {
+        UTF_8.newDecoder().decode(takeField(record));
+      } catch (CharacterCodingException binary) {
+        throw new InvalidRecordException("A header's name must be text, in UTF-8.", binary);
+      }
+      takeField(record);
+    }
+  }
+
+  private static ByteBuffer takeField(ByteBuffer record) {
+    int length = Math.max(0, ByteUtils.readVarint(record));
+    ByteBuffer field = record.slice(record.position(), length);
+    record.position(record.position() + length);
+    return field;
   }
 
   /** Keel's headers are text with distinct names. Others are refused, and never altered. */

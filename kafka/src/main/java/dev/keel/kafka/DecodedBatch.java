@@ -1,7 +1,9 @@
 package dev.keel.kafka;
 
+import dev.keel.client.Producer;
 import dev.keel.common.NewRecord;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A Kafka record batch, as Keel's records.
@@ -17,5 +19,17 @@ record DecodedBatch(
     long heapBytes) {
   boolean isIdempotent() {
     return producerId >= 0;
+  }
+
+  /** All of a producer's epochs share one name, so a later epoch's numbers are higher. */
+  long firstNumber() {
+    return ((long) epoch << (Integer.SIZE - 1)) + baseSequence;
+  }
+
+  CompletableFuture<?> sendWith(Producer producer, String topic) {
+    return CompletableFuture.allOf(
+        records.stream()
+            .map(record -> producer.send(topic, record))
+            .toArray(CompletableFuture<?>[]::new));
   }
 }

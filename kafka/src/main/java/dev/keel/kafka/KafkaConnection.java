@@ -203,7 +203,7 @@ final class KafkaConnection extends ByteToMessageDecoder {
       return;
     }
     ReadThrottle.onValidMessage(channel);
-    discardingInput |= !ConnectionLimiter.establish(channel) || exchange.refusesLaterRequests();
+    discardingInput |= !ConnectionLimiter.establish(channel) || exchange.isLast();
     pending.add(new Pending(exchange, response));
     account(1, exchange.heldBytes());
     var unused = response.whenCompleteAsync((bytes, thrown) -> respond(), channel.eventLoop());
@@ -225,7 +225,8 @@ final class KafkaConnection extends ByteToMessageDecoder {
       } else {
         write(next.response().join().get(), next.exchange());
       }
-      if (failed || next.exchange().isLast()) {
+      discardingInput |= next.exchange().isLast();
+      if (failed) {
         endOutput();
       }
     }

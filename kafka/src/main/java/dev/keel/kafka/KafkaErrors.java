@@ -20,6 +20,21 @@ final class KafkaErrors {
     return otherwise;
   }
 
+  /** For a batch whose topic's name has been checked. */
+  static Errors ofProduce(Throwable thrown) {
+    if (!(causeOf(thrown) instanceof KeelException failure)) {
+      return Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND;
+    }
+    return switch (failure.code()) {
+      case NO_SUCH_TOPIC -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
+      // A gap. librdkafka would take OUT_OF_ORDER_SEQUENCE_NUMBER for fatal.
+      case BAD_REQUEST -> Errors.NOT_LEADER_OR_FOLLOWER;
+      // No retry could tell whether the batch is stored. Clients report this error, and go on.
+      case CONFLICT -> Errors.UNKNOWN_SERVER_ERROR;
+      default -> Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND;
+    };
+  }
+
   static Throwable causeOf(Throwable thrown) {
     return thrown instanceof CompletionException && thrown.getCause() != null
         ? thrown.getCause()

@@ -6,7 +6,6 @@ import dev.keel.gateway.http.MemoryBudget;
 final class KafkaExchange {
   private final MemoryBudget.Share share;
   private long heldBytes;
-  private boolean refused;
   private volatile boolean last;
 
   KafkaExchange(MemoryBudget budget) {
@@ -28,17 +27,10 @@ final class KafkaExchange {
     share.release();
   }
 
-  /** Has the connection begin no later request, and close after this one's response. */
-  void refuseLaterRequests() {
-    refused = true;
-    last = true;
-  }
-
-  boolean refusesLaterRequests() {
-    return refused;
-  }
-
-  /** Has the connection close after this one's response. Any thread may call it. */
+  /**
+   * Has the connection begin no more requests, and close once it has answered those that it has
+   * begun. Any thread may call it.
+   */
   void markLast() {
     last = true;
   }

@@ -113,7 +113,10 @@ public final class KafkaListener {
                   }
                   var produces =
                       new ProduceResponder(
-                          client, view.map().maxRecordBytes(), metadata, streamsBudget);
+                          new ConnectionContext(client, channel.eventLoop(), System::nanoTime),
+                          view.map().maxRecordBytes(),
+                          metadata,
+                          streamsBudget);
                   var unusedListener =
                       channel.closeFuture().addListener(closed -> produces.close());
                   var sasl =

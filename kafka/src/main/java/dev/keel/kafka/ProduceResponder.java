@@ -2,7 +2,7 @@ package dev.keel.kafka;
 
 import dev.keel.client.Producer;
 import dev.keel.client.ProducerOptions;
-import dev.keel.client.internal.InternalClient;
+import dev.keel.common.Done;
 import dev.keel.common.KeelException;
 import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.protocol.access.Permission;
@@ -12,7 +12,6 @@ import dev.keel.protocol.topic.NameRules;
 import dev.keel.runtime.access.Principal;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,9 +20,7 @@ import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
-import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
-import org.apache.kafka.common.errors.UnknownProducerIdException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -35,52 +32,39 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 
 /**
- * Stores one connection's batches. For each partition, an idempotent Kafka producer becomes a named
- * Keel producer with the same sequence numbers, so the writers drop its resends, whichever listener
- * they come through.
- *
- * <p>A writer drops every number below the highest that it has stored. So no batch may follow one
- * that failed: the connection closes after that response, and the producer resends in order.
+ * Stores one connection's batches. Those of an idempotent producer begin in the order of their
+ * arrival, so that none is stored while its response would have to wait for one that has not begun.
  */
 final class ProduceResponder {
   /** The listener's memory budget bounds the buffer, and refuses whole batches. */
-  private static final ProducerOptions OPTIONS =
+  static final ProducerOptions OPTIONS =
       ProducerOptions.DEFAULT.withTimeout(Duration.ofSeconds(8)).withBufferBytes(Long.MAX_VALUE);
 
   private static final long HEAP_BYTES_PER_STREAM = 2 << 10;
 
-  /** All batches without a producer id, of one partition, are one stream too. */
-  private record StreamId(long producerId, short epoch, String topic, int partition) {
+  private record StreamId(long producerId, String topic, int partition) {
     /** Kafka numbers each partition's records apart, as Keel does each topic's. */
     String producerName() {
-      return "kafka/" + producerId + "/" + epoch + "/" + partition;
+      return "kafka/" + producerId + "/" + partition;
     }
   }
 
-  private static final class SequencedStream {
-    final Producer producer;
-    long nextSequence;
-
-    SequencedStream(Producer producer, long nextSequence) {
-      this.producer = producer;
-      this.nextSequence = nextSequence;
-    }
-  }
-
-  private final InternalClient client;
+  private final ConnectionContext context;
   private final int maxRecordBytes;
   private final MetadataResponder metadata;
   private final MemoryBudget.Share streamsShare;
-  private final Map<StreamId, SequencedStream> streams = new HashMap<>();
+  private final Map<StreamId, PartitionStream> streams = new HashMap<>();
+  private final Map<String, Producer> unnumbered = new HashMap<>();
   private final PartitionerCheck partitionerCheck = new PartitionerCheck();
+  private CompletableFuture<?> lastBegun = CompletableFuture.completedFuture(Done.DONE);
 
   ProduceResponder(
-      InternalClient client,
+      ConnectionContext context,
       int maxRecordBytes,
       MetadataResponder metadata,
       MemoryBudget streamsBudget) {
     this.streamsShare = streamsBudget.share();
-    this.client = client;
+    this.context = context;
     this.maxRecordBytes = maxRecordBytes;
     this.metadata = metadata;
   }
@@ -111,7 +95,7 @@ final class ProduceResponder {
           result
               .setErrorCode(Errors.forException(refusal).code())
               .setErrorMessage(refusal.getMessage());
-          exchange.refuseLaterRequests();
+          exchange.markLast();
         }
       }
     }
@@ -121,7 +105,8 @@ final class ProduceResponder {
 
   /** Records that were sent carry on. */
   void close() {
-    streams.values().forEach(stream -> stream.producer.close());
+    streams.values().forEach(PartitionStream::close);
+    unnumbered.values().forEach(Producer::close);
     streamsShare.release();
   }
 
@@ -160,56 +145,49 @@ final class ProduceResponder {
 
   private CompletableFuture<?> store(
       String topic, DecodedBatch batch, PartitionProduceResponse result, KafkaExchange exchange) {
-    Producer producer = producerFor(topic, result.index(), batch);
-    boolean idempotent = batch.isIdempotent();
-    CompletableFuture<?>[] sends = new CompletableFuture<?>[batch.records().size()];
-    Arrays.setAll(sends, i -> producer.send(topic, batch.records().get(i)));
-    return CompletableFuture.allOf(sends)
-        .exceptionally(
-            thrown -> {
-              Errors error = KafkaErrors.of(thrown, Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
-              result
-                  .setErrorCode(error.code())
-                  .setErrorMessage(KafkaErrors.causeOf(thrown).getMessage());
-              if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
-                metadata.forget(topic);
-              }
-              if (idempotent) {
-                exchange.markLast();
-              }
-              return null;
-            });
+    CompletableFuture<?> stored =
+        batch.isIdempotent()
+            ? storeOnce(new StreamId(batch.producerId(), topic, result.index()), batch)
+            : batch.sendWith(unnumberedProducerOf(topic), topic);
+    return stored.exceptionally(
+        thrown -> {
+          Errors error = KafkaErrors.ofProduce(thrown);
+          result
+              .setErrorCode(error.code())
+              .setErrorMessage(KafkaErrors.causeOf(thrown).getMessage());
+          if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
+            metadata.forget(topic);
+            if (batch.isIdempotent()) {
+              exchange.markLast();
+            }
+          }
+          return null;
+        });
   }
 
-  private Producer producerFor(String topic, int partition, DecodedBatch batch) {
-    long end = (long) batch.baseSequence() + batch.records().size();
-    if (batch.isIdempotent() && end > Integer.MAX_VALUE) {
-      // Kafka's numbers would wrap to 0, and pass for duplicates. This error starts a new epoch.
-      throw new UnknownProducerIdException(
-          "The producer has used up this epoch's sequence numbers.");
+  private CompletableFuture<Done> storeOnce(StreamId id, DecodedBatch batch) {
+    if (!streams.containsKey(id)) {
+      reserveStream();
     }
-    StreamId id = new StreamId(batch.producerId(), batch.epoch(), topic, partition);
-    SequencedStream stream = streams.get(id);
-    if (stream == null) {
-      if (!streamsShare.resize((streams.size() + 1) * HEAP_BYTES_PER_STREAM)) {
-        throw new NotEnoughReplicasException("The listener has too many producers and topics.");
-      }
-      ProducerOptions options =
-          batch.isIdempotent() ? OPTIONS.named(id.producerName(), batch.baseSequence()) : OPTIONS;
-      stream = new SequencedStream(client.producer(options), batch.baseSequence());
-      streams.put(id, stream);
+    PartitionStream.Progress progress =
+        streams
+            .computeIfAbsent(
+                id, unused -> new PartitionStream(context, id.topic(), id.producerName()))
+            .store(batch, lastBegun);
+    lastBegun = progress.begun();
+    return progress.acknowledged();
+  }
+
+  private Producer unnumberedProducerOf(String topic) {
+    if (!unnumbered.containsKey(topic)) {
+      reserveStream();
     }
-    if (batch.isIdempotent() && batch.baseSequence() != stream.nextSequence) {
-      // The batches between may have gone through another listener. The producer must reconnect,
-      // and librdkafka would take OUT_OF_ORDER_SEQUENCE_NUMBER for fatal.
-      throw new NotLeaderOrFollowerException(
-          "Expected sequence number "
-              + stream.nextSequence
-              + ", not "
-              + batch.baseSequence()
-              + ".");
+    return unnumbered.computeIfAbsent(topic, unused -> context.client().producer(OPTIONS));
+  }
+
+  private void reserveStream() {
+    if (!streamsShare.resize((streams.size() + unnumbered.size() + 1) * HEAP_BYTES_PER_STREAM)) {
+      throw new NotEnoughReplicasException("The listener has too many producers and topics.");
     }
-    stream.nextSequence = end;
-    return stream.producer;
   }
 }

@@ -75,7 +75,7 @@ final class SaslSession {
         request.version() == 0 ? State.AWAITING_BARE_FRAME : State.AWAITING_REQUEST);
     var response = new SaslHandshakeResponseData().setMechanisms(List.of(MECHANISM));
     if (!request.data().mechanism().equals(MECHANISM)) {
-      exchange.refuseLaterRequests();
+      exchange.markLast();
       response.setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code());
     }
     return response;
@@ -95,7 +95,7 @@ final class SaslSession {
       if (refusal.code() != ErrorCode.UNAUTHENTICATED) {
         throw refusal;
       }
-      exchange.refuseLaterRequests();
+      exchange.markLast();
       response
           .setErrorCode(Errors.SASL_AUTHENTICATION_FAILED.code())
           .setErrorMessage(refusal.getMessage());

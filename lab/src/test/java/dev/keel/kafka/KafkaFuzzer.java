@@ -57,7 +57,11 @@ public final class KafkaFuzzer implements Fuzzer {
             client.admin());
     var budget = new MemoryBudget(128 << 20);
     var produces =
-        new ProduceResponder(client, ClusterMap.DEFAULT_MAX_RECORD_BYTES, metadata, budget);
+        new ProduceResponder(
+            new ConnectionContext(client, Runnable::run, () -> 0),
+            ClusterMap.DEFAULT_MAX_RECORD_BYTES,
+            metadata,
+            budget);
     var exchange = new KafkaExchange(budget);
     var sasl = new SaslSession(input.oneIn(8) ? WITH_TOKENS : Authenticator.disabled(), "fuzzer");
     if (input.oneIn(2)) {

@@ -33,7 +33,8 @@ final class SegmentSigner {
   TopicRequest.Locate.Locations sign(TopicName topic, TopicRequest.Locate.Locations found) {
     Map<SegmentId, List<SegmentLocation>> successors = new LinkedHashMap<>();
     found.successors().forEach((segment, next) -> successors.put(segment, sign(topic, next)));
-    return new TopicRequest.Locate.Locations(sign(topic, found.locations()), successors);
+    return new TopicRequest.Locate.Locations(
+        sign(topic, found.locations()), successors, found.history());
   }
 
   /** The segment's topic, or null unless a broker has vouched for that and for the stream's end. */

@@ -15,7 +15,6 @@ import dev.keel.protocol.segment.AcknowledgedEnd;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Placement;
-import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.SegmentLoad;
 import dev.keel.protocol.topic.TopicName;
@@ -81,9 +80,7 @@ final class SegmentWriter implements SegmentTail {
     this.segment = open.segment();
 
     this.settings = open.settings();
-    this.deduplicator =
-        new ProducerDeduplicator(
-            segment.keys(), open.producers(), maxRecordBytes, context.loop().wallMillis());
+    this.deduplicator = new ProducerDeduplicator(segment.keys(), maxRecordBytes);
     this.end = segment.start();
     this.flushedLocally = end;
     this.committed = end;
@@ -124,7 +121,7 @@ final class SegmentWriter implements SegmentTail {
             newRecords -> {
               var appended = new Produce.Appended(end, newRecords.duplicates());
               if (newRecords.count() > 0) {
-                append(request.producer(), newRecords, nowMillis);
+                append(newRecords, nowMillis);
               }
               // A duplicate waits too, so that it is acknowledged only once its original is.
               awaitCommit(
@@ -268,8 +265,7 @@ final class SegmentWriter implements SegmentTail {
     }
   }
 
-  private void append(
-      ProducerId producer, ProducerDeduplicator.NewRecords newRecords, long nowMillis) {
+  private void append(ProducerDeduplicator.NewRecords newRecords, long nowMillis) {
     lastTimestampMillis = Math.max(lastTimestampMillis, nowMillis);
     firstTimestampMillis = end == segment.start() ? lastTimestampMillis : firstTimestampMillis;
     Batch batch =
@@ -277,7 +273,7 @@ final class SegmentWriter implements SegmentTail {
             end,
             newRecords.count(),
             lastTimestampMillis,
-            producer,
+            newRecords.producer(),
             newRecords.lastSequence(),
             newRecords.records(),
             newRecords.flags());
@@ -310,7 +306,7 @@ final class SegmentWriter implements SegmentTail {
         bytes >= settings.rollAtBytes()
             || end - segment.start() >= Segment.MAX_RECORDS / 2
             || (bytes > 0 && lastTimestampMillis - firstTimestampMillis >= settings.rollAtMillis())
-            || deduplicator.needsRoll(context.loop().wallMillis());
+            || deduplicator.needsRoll();
     if (due && !rollRequested) {
       rollRequested = true;
       context

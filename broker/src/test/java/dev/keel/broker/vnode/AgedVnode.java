@@ -2,6 +2,7 @@ package dev.keel.broker.vnode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.broker.clock.MajorityTime;
 import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.ReplicaTaskQueues;
@@ -69,6 +70,7 @@ final class AgedVnode {
   void age(Duration duration) {
     for (long hour = 0; hour < duration.toHours(); hour++) {
       nowMillis += 3_600_000;
+      apply(new TopicCommand.AgeProducers(new MajorityTime(nowMillis, nowMillis)));
       topics.forEach(topic -> seal(topic, SealPlan.roll(KeyRange.ALL)));
       for (int i = 0; i < SPLITS_AN_HOUR * topics.size() / TOPICS; i++) {
         Topic topic = topics.get(random.nextInt(topics.size()));
@@ -113,13 +115,8 @@ final class AgedVnode {
     apply(new TopicCommand.BeginSeal(topic.name(), ids, plan));
     apply(
         new TopicCommand.FinishSeal(
-            topic.name(),
-            ids,
-            ends,
-            plan,
-            placements(plan.successors().size()),
-            nowMillis,
-            List.of()));
+            topic.name(), ids, ends, plan, placements(plan.successors().size()), List.of()));
+
     apply(new TopicCommand.DateSegments(ids, nowMillis + random.nextInt(1_000)));
     ReplicaTaskQueues tasks = state.topics().replicaTasks();
     for (DiskId replica : tasks.replicasWithTasks()) {

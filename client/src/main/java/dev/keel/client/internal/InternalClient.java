@@ -21,6 +21,7 @@ import dev.keel.client.internal.group.Heartbeats;
 import dev.keel.client.internal.group.KeelConsumer;
 import dev.keel.client.internal.produce.InFlightWindows;
 import dev.keel.client.internal.produce.KeelProducer;
+import dev.keel.client.internal.produce.SequenceRules;
 import dev.keel.client.internal.read.KeelReader;
 import dev.keel.client.internal.read.RecordStreams;
 import dev.keel.client.internal.session.ClientSession;
@@ -31,6 +32,10 @@ import dev.keel.client.internal.subscribe.SubscriptionMember;
 import dev.keel.common.Done;
 import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.topic.SegmentLocation;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.TopicRequest.Locate;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.real.HostObserver;
@@ -134,7 +139,26 @@ public final class InternalClient implements KeelClient {
 
   @Override
   public Producer producer(ProducerOptions options) {
-    return new KeelProducer(session, inFlightWindows, options);
+    return producer(options, SequenceRules.DEFAULT);
+  }
+
+  public KeelProducer producer(ProducerOptions options, SequenceRules rules) {
+    return new KeelProducer(session, inFlightWindows, options, rules);
+  }
+
+  /** The ranges that have any of these keys, and a writer. */
+  public CompletableFuture<KeySet> findWritable(String topic, KeySet keys, Duration limit) {
+    return session.submit(
+        done ->
+            session.call(
+                new Locate(new TopicName(topic), null, keys.at(SegmentLocation.TAIL), List.of()),
+                limit,
+                done.delegateFailure(
+                    found ->
+                        done.ok(
+                            found.locations().stream()
+                                .map(location -> KeySet.of(location.range()))
+                                .reduce(KeySet.NONE, KeySet::plus)))));
   }
 
   @Override

@@ -3,6 +3,8 @@ package dev.keel.gateway.api;
 import dev.keel.client.Producer;
 import dev.keel.client.ProducerOptions;
 import dev.keel.client.internal.InternalClient;
+import dev.keel.client.internal.produce.KeelProducer;
+import dev.keel.client.internal.produce.SequenceRules;
 import dev.keel.common.Done;
 import dev.keel.common.KeelException;
 import dev.keel.common.Outcome;
@@ -60,8 +62,12 @@ final class PublishEndpoint {
     if (idempotentOptions == null) {
       return sendWith(shared.forTopic(publishRequest.topic()), publishRequest);
     }
-    try (Producer named = client.producer(idempotentOptions)) {
-      return sendWith(named, publishRequest);
+    try (KeelProducer named = client.producer(idempotentOptions, SequenceRules.DEFAULT)) {
+      // The report comes first, or the caller's next request would seem to skip numbers. The
+      // records are stored even if it fails.
+      return sendWith(named, publishRequest)
+          .thenCompose(
+              stored -> named.report(publishRequest.topic()).exceptionally(thrown -> stored));
     }
   }
 

@@ -3,12 +3,12 @@ package dev.keel.protocol.segment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.random.RandomGenerator;
 
-/**
- * Identifies a producer, so that a record that it sends twice is stored once. Ids made from a name
- * are negative.
- */
+/** Identifies a producer, so that a record that it sends twice is stored once. */
 public record ProducerId(long value) implements Comparable<ProducerId> {
   /** The identity of every producer that goes by this name. */
   public static ProducerId named(String name) {
@@ -20,8 +20,20 @@ public record ProducerId(long value) implements Comparable<ProducerId> {
     return new ProducerId(random.nextLong() >>> 1);
   }
 
-  public boolean isNamed() {
-    return value < 0;
+  /** The identity in the batches of one {@link NameClaim#incarnation} of this name. */
+  public ProducerId in(long incarnation) {
+    return hashedWith(ByteBuffer.allocate(Long.BYTES).putLong(incarnation).array());
+  }
+
+  /** The hash is one-way, so no choice of the inputs gives another producer's identity. */
+  private ProducerId hashedWith(byte[] suffix) {
+    try {
+      MessageDigest sha = MessageDigest.getInstance("SHA-256");
+      sha.update(ByteBuffer.allocate(Long.BYTES).putLong(value).array());
+      return new ProducerId(ByteBuffer.wrap(sha.digest(suffix)).getLong());
+    } catch (NoSuchAlgorithmException impossible) {
+      throw new AssertionError(impossible);
+    }
   }
 
   @Override

@@ -13,13 +13,14 @@ import dev.keel.protocol.record.BatchFlags;
 import dev.keel.protocol.segment.AcknowledgedEnd;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.CopySummary;
+import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.ProducerId;
-import dev.keel.protocol.segment.ProducerTable;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.TopicName;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A request for a broker's data loop, mostly as a replica of a segment. */
 public sealed interface DataRequest<R> extends Request<R> {
@@ -29,8 +30,8 @@ public sealed interface DataRequest<R> extends Request<R> {
    * @param previous the last number in the batch that this one must not overtake, or 0 if all the
    *     producer's earlier records in this range are acknowledged or failed
    * @param sequences the producer's number for each record, rising, from 1
-   * @param triedSince the number of the earliest segment that may have stored any of these records
    * @param flags the {@link BatchFlags} of {@code records}
+   * @param claim set if {@code producer} is a name
    */
   @SuppressWarnings("ArrayRecordComponent")
   // Never compared, and boxing would cost on every record.
@@ -41,8 +42,8 @@ public sealed interface DataRequest<R> extends Request<R> {
       long previous,
       long[] sequences,
       Bytes records,
-      long triedSince,
-      int flags)
+      int flags,
+      @Nullable NameClaim claim)
       implements DataRequest<Produce.Appended> {
     /**
      * Where the records lie.
@@ -52,26 +53,18 @@ public sealed interface DataRequest<R> extends Request<R> {
      */
     public record Appended(long position, List<Long> duplicates) {}
 
-    public static final long NEVER_TRIED = Long.MAX_VALUE;
-
     /** A batch of several records is no larger than this. */
     public static final int MAX_BYTES = 1 << 20;
 
-    /** An attempt that is not compressed. */
-    public Produce(
-        SegmentId segment,
-        ProducerId producer,
-        long previous,
-        long[] sequences,
-        Bytes records,
-        long triedSince) {
-      this(segment, producer, previous, sequences, records, triedSince, BatchFlags.NONE);
-    }
-
-    /** A first attempt. */
+    /** An unnamed producer's batch that is not compressed. */
     public Produce(
         SegmentId segment, ProducerId producer, long previous, long[] sequences, Bytes records) {
-      this(segment, producer, previous, sequences, records, NEVER_TRIED);
+      this(segment, producer, previous, sequences, records, BatchFlags.NONE, null);
+    }
+
+    /** The identity under which the records are stored. */
+    public ProducerId storedAs() {
+      return claim == null ? producer : producer.in(claim.incarnation());
     }
 
     /** The same request, compressed if that is worthwhile. */
@@ -80,7 +73,7 @@ public sealed interface DataRequest<R> extends Request<R> {
           .map(
               small ->
                   new Produce(
-                      segment, producer, previous, sequences, small, triedSince, BatchFlags.ZSTD))
+                      segment, producer, previous, sequences, small, BatchFlags.ZSTD, claim))
           .orElse(this);
     }
   }
@@ -102,12 +95,7 @@ public sealed interface DataRequest<R> extends Request<R> {
 
   /** Has the writer open its segment, if it has not, and report its progress. */
   @Tag(104)
-  record Open(
-      TopicName topic,
-      TopicSettings settings,
-      Segment segment,
-      ProducerTable producers,
-      long notBeforeMillis)
+  record Open(TopicName topic, TopicSettings settings, Segment segment, long notBeforeMillis)
       implements DataRequest<AcknowledgedEnd>, BetweenBrokers {}
 
   /** Has the writer stop for good, and answer once a majority holds all that it took. */

@@ -8,7 +8,10 @@ import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.Placement;
+import dev.keel.protocol.segment.ProducerHistory;
+import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.Lag;
@@ -98,20 +101,56 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
    *
    * @param id the topic that the positions belong to; a producer takes whichever has the name
    * @param suspects active segments whose writers have just failed the caller
+   * @param producer the caller, if it is a producer and so needs its history
    */
   @Tag(210)
-  record Locate(TopicName topic, @Nullable TopicId id, StepFunction from, List<SegmentId> suspects)
+  record Locate(
+      TopicName topic,
+      @Nullable TopicId id,
+      StepFunction from,
+      List<SegmentId> suspects,
+      @Nullable ProducerId producer)
       implements TopicRequest<Locate.Locations> {
+    /** A reader's look-up. */
+    public Locate(
+        TopicName topic, @Nullable TopicId id, StepFunction from, List<SegmentId> suspects) {
+      this(topic, id, from, suspects, null);
+    }
+
     /**
      * Keys whose writer is still being replaced are left out. There is at least one location,
      * unless a range is offline.
      *
      * @param successors the active segments that directly follow a sealed one, which spares another
      *     look-up
+     * @param history what the segments before these hold of the producer
      */
     public record Locations(
-        List<SegmentLocation> locations, Map<SegmentId, List<SegmentLocation>> successors) {}
+        List<SegmentLocation> locations,
+        Map<SegmentId, List<SegmentLocation>> successors,
+        ProducerHistory history) {}
   }
+
+  /**
+   * A named producer begins to send. It fails with {@code CONFLICT} if {@code first} is below the
+   * name's floor, if there is no room for a new name, or if the topic has another identity.
+   *
+   * @param first the number of its first record
+   * @param maySkip what to do unless all the name's earlier records are known to be stored: raise
+   *     the floor to {@code first}, or fail with {@code BAD_REQUEST}
+   */
+  @Tag(260)
+  record ClaimName(
+      TopicName topic, @Nullable TopicId id, ProducerId name, long first, boolean maySkip)
+      implements TopicRequest<NameClaim> {}
+
+  /**
+   * All of a named producer's records, from the first that it claimed, are stored {@code below} a
+   * number. It fails with {@code CONFLICT} if the topic has forgotten that incarnation of the name.
+   */
+  @Tag(261)
+  record MarkStored(TopicName topic, ProducerId name, long incarnation, long below)
+      implements TopicRequest<Done> {}
 
   @Tag(211)
   record Resolve(TopicName topic, StartPosition start) implements TopicRequest<ResolvedStart> {}

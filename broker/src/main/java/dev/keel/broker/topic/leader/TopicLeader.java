@@ -21,6 +21,7 @@ import dev.keel.broker.topic.repair.SegmentRereplicator;
 import dev.keel.broker.topic.repair.SurplusCopyRemover;
 import dev.keel.broker.topic.repair.WriterBalancer;
 import dev.keel.broker.topic.repair.WriterFailover;
+import dev.keel.broker.topic.retention.ProducerExpiry;
 import dev.keel.broker.topic.retention.RetentionEnforcer;
 import dev.keel.broker.topic.seal.OfflineRangeRevival;
 import dev.keel.broker.topic.seal.SegmentSealer;
@@ -99,6 +100,8 @@ public final class TopicLeader {
   private final PositionResolver positionResolver;
   private final AutoSplitMerge autoSplitMerge;
   private final RetentionEnforcer retention;
+  private final ProducerExpiry producerExpiry;
+  private final NameClaims names;
   private final PermitRevoker revoker;
   private final OfflineRangeRevival revival;
   private final WriterBalancer writerBalancer;
@@ -135,6 +138,8 @@ public final class TopicLeader {
     this.positionResolver = new PositionResolver(context, opener, locator);
     this.autoSplitMerge = new AutoSplitMerge(context, sealer);
     this.retention = new RetentionEnforcer(context, opener, sealer);
+    this.producerExpiry = new ProducerExpiry(context);
+    this.names = new NameClaims(context);
     this.revoker = new PermitRevoker(context, sealer);
     this.revival = new OfflineRangeRevival(context, sealer);
     this.followerReplacement = new FollowerReplacement(context, placer, sealer);
@@ -276,6 +281,9 @@ public final class TopicLeader {
       case ReadOrphans read -> orphans.read(read, read.replyTo(done));
       case DiscardOrphans discard -> orphans.discard(discard.tail(), discard.replyTo(done));
       case Locate locate -> locator.locate(locate, locate.replyTo(done));
+      case TopicRequest.ClaimName claim ->
+          withTopic(claim.topic(), done, topic -> names.claim(topic, claim, claim.replyTo(done)));
+      case TopicRequest.MarkStored mark -> names.markStored(mark, mark.replyTo(done));
       case Resolve resolve ->
           withTopic(
               resolve.topic(),
@@ -473,6 +481,7 @@ public final class TopicLeader {
     taskRunner.newRound();
     orphans.runRound();
     retention.runRound();
+    producerExpiry.runRound();
     autoSplitMerge.runRound();
     // While many brokers answer late, moving or copying segments makes them later still.
     boolean isDue = ++roundsRun % (1L << (2 * context.replicas().timeoutDoublings())) == 0;

@@ -11,6 +11,8 @@ import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.ProducerHistory;
+import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.wire.TopicRequest.Locate;
@@ -20,6 +22,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells producers and readers which segments to use, like Kafka's metadata request. It opens an
@@ -125,8 +128,18 @@ public final class SegmentLocator {
       ready.stream()
           .filter(location -> !location.isActive())
           .forEach(location -> onward.put(location.segment(), activeAfter(topic, location)));
-      done.ok(new Locate.Locations(ready, onward));
+      done.ok(new Locate.Locations(ready, onward, historyOf(request.producer(), topic, ready)));
     }
+  }
+
+  private static ProducerHistory historyOf(
+      @Nullable ProducerId producer, Topic topic, List<SegmentLocation> locations) {
+    if (producer == null) {
+      return ProducerHistory.NONE;
+    }
+    long from = locations.stream().mapToLong(each -> each.range().from()).min().orElse(0);
+    long to = locations.stream().mapToLong(each -> each.range().to()).max().orElse(0);
+    return topic.producers().historyOf(producer, from, to);
   }
 
   /**

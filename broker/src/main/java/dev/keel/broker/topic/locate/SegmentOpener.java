@@ -92,12 +92,7 @@ public final class SegmentOpener {
       return;
     }
     Open request =
-        new Open(
-            topic.name(),
-            topic.settings(),
-            range.segment(),
-            range.producers(),
-            range.notBeforeMillis());
+        new Open(topic.name(), topic.settings(), range.segment(), range.notBeforeMillis());
     context
         .replicas()
         .call(

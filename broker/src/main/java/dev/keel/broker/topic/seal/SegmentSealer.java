@@ -235,7 +235,6 @@ public final class SegmentSealer {
                 kept.stream().map(SegmentEnd::summary).toList(),
                 sealJob.plan,
                 placements,
-                context.loop().wallMillis(),
                 kept.stream().flatMap(end -> end.tails().stream()).toList()),
             result -> {
               finishing.remove(sealJob);

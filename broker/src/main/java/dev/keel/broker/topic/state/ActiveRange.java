@@ -4,7 +4,6 @@ import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Placement;
-import dev.keel.protocol.segment.ProducerTable;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import java.util.List;
@@ -15,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * A range of keys, and its active segment.
  *
  * @param layoutVersion the version of the first layout with this range; a roll keeps it
- * @param producers each producer's last sequence numbers before the segment, for deduplication
  * @param notBeforeMillis the last timestamp before the segment, so that a key's timestamps do not
  *     fall. A writer ignores one that is far in the future
  * @param formerFollowers dropped followers, which may hold part of the segment and never follow it
@@ -26,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 public record ActiveRange(
     Segment segment,
     long layoutVersion,
-    ProducerTable producers,
     long notBeforeMillis,
     List<DiskId> formerFollowers,
     @Nullable SealPlan sealing,
@@ -66,19 +63,17 @@ public record ActiveRange(
 
   ActiveRange sealedBy(SealPlan plan) {
     return new ActiveRange(
-        segment, layoutVersion, producers, notBeforeMillis, formerFollowers, plan, reviving);
+        segment, layoutVersion, notBeforeMillis, formerFollowers, plan, reviving);
   }
 
   ActiveRange revived() {
-    return new ActiveRange(
-        segment, layoutVersion, producers, notBeforeMillis, formerFollowers, sealing, true);
+    return new ActiveRange(segment, layoutVersion, notBeforeMillis, formerFollowers, sealing, true);
   }
 
   ActiveRange replacing(DiskId out, DiskId in) {
     return new ActiveRange(
         segment.placedOn(placement().replacing(out, in)),
         layoutVersion,
-        producers,
         notBeforeMillis,
         Stream.concat(formerFollowers.stream(), Stream.of(out)).toList(),
         null,

@@ -3,6 +3,7 @@ package dev.keel.broker.topic.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.limits.MetadataSettings;
+import dev.keel.broker.topic.producers.ProducerTable;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.ClusterMap;
@@ -12,7 +13,6 @@ import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Placement;
-import dev.keel.protocol.segment.ProducerTable;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
@@ -47,6 +47,7 @@ public final class Topic {
   private final TopicId id;
   private final NavigableMap<Long, ActiveRange> ranges = new TreeMap<>();
   private final SealedSegmentIndex sealedSegments;
+  private final ProducerTable producers = new ProducerTable();
   private final NavigableSet<Long> boundaries;
   private TopicSettings settings;
   private long settingsVersion;
@@ -99,6 +100,10 @@ public final class Topic {
 
   public SealedSegmentIndex sealedSegments() {
     return sealedSegments;
+  }
+
+  public ProducerTable producers() {
+    return producers;
   }
 
   public Collection<ActiveRange> ranges() {
@@ -197,12 +202,7 @@ public final class Topic {
   }
 
   /** Replaces whatever ranges lie within the plan's keys by its successors. */
-  void open(
-      SealPlan plan,
-      List<Placement> placements,
-      long start,
-      ProducerTable producers,
-      long notBeforeMillis) {
+  void open(SealPlan plan, List<Placement> placements, long start, long notBeforeMillis) {
     Map<Long, ActiveRange> ending = ranges.subMap(plan.keys().from(), plan.keys().to());
     boolean isRoll = ending.size() == plan.successors().size();
     long version = isRoll ? rangeAt(plan.keys().from()).layoutVersion() : layoutVersion;
@@ -214,15 +214,7 @@ public final class Topic {
       }
       Segment segment =
           new Segment(new SegmentId(id, nextNumber++), keys, start, placements.get(i));
-      put(
-          new ActiveRange(
-              segment,
-              version,
-              producers.inheritedBy(keys),
-              notBeforeMillis,
-              List.of(),
-              null,
-              false));
+      put(new ActiveRange(segment, version, notBeforeMillis, List.of(), null, false));
     }
   }
 
@@ -276,6 +268,7 @@ public final class Topic {
             List.copyOf(boundaries),
             splits));
     ranges.values().forEach(range -> out.accept(new TopicSnapshotItem.Active(name, range)));
+    out.accept(new TopicSnapshotItem.Producers(name, producers.save()));
     sealedSegments.save(name, out);
   }
 }

@@ -1,5 +1,6 @@
 package dev.keel.broker.topic.state;
 
+import dev.keel.broker.clock.MajorityTime;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
@@ -11,6 +12,7 @@ import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest;
+import dev.keel.protocol.wire.TopicRequest;
 import java.util.List;
 import java.util.Map;
 
@@ -52,9 +54,20 @@ public sealed interface TopicCommand {
       List<CopySummary> ends,
       SealPlan plan,
       List<Placement> placements,
-      long nowMillis,
       List<PossibleTail> tails)
       implements TopicCommand {}
+
+  /** Grants a claim of a name. The {@code incarnation} is used if the name is new. */
+  @Tag(40)
+  record Claim(TopicId topic, TopicRequest.ClaimName request, long incarnation)
+      implements TopicCommand {}
+
+  @Tag(41)
+  record Mark(TopicRequest.MarkStored request) implements TopicCommand {}
+
+  /** Dates the topics' producers by a reading of the majority's clocks, and expires idle ones. */
+  @Tag(42)
+  record AgeProducers(MajorityTime now) implements TopicCommand {}
 
   /** Replaces a follower that an active segment's writer has dropped. */
   @Tag(5)

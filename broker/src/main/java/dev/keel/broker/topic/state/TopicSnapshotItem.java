@@ -1,5 +1,6 @@
 package dev.keel.broker.topic.state;
 
+import dev.keel.broker.topic.producers.ProducerTable;
 import dev.keel.common.Bytes;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.Tag;
@@ -30,6 +31,9 @@ public sealed interface TopicSnapshotItem {
 
   @Tag(3)
   record Active(TopicName topic, ActiveRange range) implements TopicSnapshotItem {}
+
+  @Tag(20)
+  record Producers(TopicName topic, ProducerTable.Saved table) implements TopicSnapshotItem {}
 
   @Tag(5)
   record Tail(PossibleTail tail) implements TopicSnapshotItem {}

@@ -3,6 +3,8 @@ package dev.keel.broker.topic.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.limits.MetadataSettings;
+import dev.keel.broker.topic.producers.ProducerBudget;
+import dev.keel.broker.topic.producers.ProducerTable;
 import dev.keel.common.Bytes;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
@@ -13,7 +15,6 @@ import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.CopySummary;
-import dev.keel.protocol.segment.ProducerTable;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.OrphanedTail;
@@ -36,6 +37,14 @@ public final class TopicStateMachine {
   private static final Result<Done> APPLIED = Result.ok(Done.DONE);
   private static final Result<Done> STALE_COMMAND =
       Result.refused(ErrorCode.MOVED, "The topic has changed meanwhile.");
+
+  /** Bounds the heap that a vnode's topics take, beside their producers and sealed segments. */
+  private static final int MAX_RANGES = 30_000;
+
+  private static final Result<Done> NO_ROOM_FOR_RANGES =
+      Result.refused(
+          ErrorCode.CONFLICT,
+          "The topic's vnode has as many ranges as it can keep: delete topics, or split the vnode.");
 
   private final MetadataSettings packing;
   private final Map<TopicName, Topic> byName = new LinkedHashMap<>();
@@ -63,6 +72,10 @@ public final class TopicStateMachine {
 
   public Stream<ActiveRange> ranges() {
     return all().stream().flatMap(topic -> topic.ranges().stream());
+  }
+
+  public List<ProducerTable> producerTables() {
+    return all().stream().map(Topic::producers).toList();
   }
 
   /** Every sealed segment, for a caller that works through them over several turns. */
@@ -157,6 +170,17 @@ public final class TopicStateMachine {
       case TopicCommand.CancelMerge cancel ->
           find(cancel.topic()).then(topic -> cancelMerge(topic, cancel));
       case TopicCommand.ReplaceFollower replaceFollower -> replaceFollower(replaceFollower);
+      case TopicCommand.Claim claim ->
+          find(claim.request().topic(), claim.topic()).then(topic -> claim(topic, claim));
+      case TopicCommand.Mark(var mark) ->
+          find(mark.topic())
+              .then(
+                  topic ->
+                      topic.producers().markStored(mark.name(), mark.incarnation(), mark.below()));
+      case TopicCommand.AgeProducers(var now) -> {
+        producerTables().forEach(table -> table.age(now));
+        yield APPLIED;
+      }
       case TopicCommand.DateSegments date -> editor.date(date);
       case TopicCommand.Expire expire -> expire(expire);
       case TopicCommand.AddReplicas add -> editor.addReplicas(add);
@@ -190,6 +214,9 @@ public final class TopicStateMachine {
               + create.topic()
               + "' was being created: create it again if it is still wanted.");
     }
+    if (!hasRoomForRanges(create.placements().size())) {
+      return NO_ROOM_FOR_RANGES;
+    }
     Topic topic =
         new Topic(
             new TopicSnapshotItem.TopicHeader(
@@ -207,7 +234,6 @@ public final class TopicStateMachine {
         new SealPlan(KeyRange.ALL, KeyRange.cut(create.placements().size())),
         create.placements(),
         0,
-        ProducerTable.EMPTY,
         0);
     add(topic);
     return APPLIED;
@@ -221,6 +247,21 @@ public final class TopicStateMachine {
     }
     topic.alter(alter.settings());
     return APPLIED;
+  }
+
+  private boolean hasRoomForRanges(int more) {
+    return all().stream().mapToInt(topic -> topic.ranges().size()).sum() + more <= MAX_RANGES;
+  }
+
+  private Result<Done> claim(Topic topic, TopicCommand.Claim claim) {
+    ProducerTable table = topic.producers();
+    if (table.named(claim.request().name()) == null
+        && !ProducerBudget.hasRoomForName(table, topic.ranges().size(), producerTables())) {
+      return Result.refused(
+          ErrorCode.CONFLICT,
+          "The topic remembers as many named producers as it can: use one of them, or wait until some have been silent for a day.");
+    }
+    return table.claim(claim.request(), claim.incarnation());
   }
 
   private Result<Done> beginSeal(Topic topic, TopicCommand.BeginSeal begin) {
@@ -242,11 +283,8 @@ public final class TopicStateMachine {
           ErrorCode.CONFLICT,
           "That would leave fewer ranges than the topic's minRanges: lower that first.");
     }
-    if (change < 0
-        && !plan.equals(SealPlan.DELETE)
-        && !ProducerTable.fitInOne(ending.stream().map(ActiveRange::producers).toList())) {
-      return Result.refused(
-          ErrorCode.CONFLICT, "Those ranges remember more named producers than one range can.");
+    if (change > 0 && !hasRoomForRanges(change)) {
+      return NO_ROOM_FOR_RANGES;
     }
     ending.forEach(range -> topic.put(range.sealedBy(plan)));
     return APPLIED;
@@ -270,7 +308,6 @@ public final class TopicStateMachine {
     // Successors start at the highest of the ends, so that each key's positions keep rising.
     long start = 0;
     long notBeforeMillis = 0;
-    ProducerTable producers = ProducerTable.EMPTY;
     for (int i = 0; i < ending.size(); i++) {
       ActiveRange range = ending.get(i);
       CopySummary summary = finish.ends().get(i);
@@ -282,15 +319,17 @@ public final class TopicStateMachine {
       notBeforeMillis =
           Math.max(
               notBeforeMillis, empty ? range.notBeforeMillis() : summary.lastTimestampMillis());
-      producers =
-          producers.plus(
-              range.producers().after(range.id(), range.keys(), summary, finish.nowMillis()));
+      topic.producers().addSealed(range.id().number(), range.keys(), summary.lastSequences());
+      if (range.reviving()) {
+        topic.producers().doubtAcknowledged();
+      }
     }
 
     if (plan.successors().size() != ending.size()) {
       topic.noteLayoutChange(++layoutVersion, plan.successors().size() > ending.size());
     }
-    topic.open(plan, finish.placements(), start, producers, notBeforeMillis);
+    topic.open(plan, finish.placements(), start, notBeforeMillis);
+    ProducerBudget.enforceAfterSeal(topic.producers(), topic.ranges().size(), producerTables());
     return APPLIED;
   }
 
@@ -448,6 +487,8 @@ public final class TopicStateMachine {
       case TopicSnapshotItem.TopicHeader topicHeader -> add(new Topic(topicHeader, packing));
       case TopicSnapshotItem.Active active ->
           requireNonNull(byName.get(active.topic())).put(active.range());
+      case TopicSnapshotItem.Producers(TopicName topic, ProducerTable.Saved table) ->
+          requireNonNull(byName.get(topic)).producers().restore(table);
       case TopicSnapshotItem.SealedPage(TopicName topic, Bytes page) ->
           requireNonNull(byName.get(topic)).sealedSegments().restorePage(page);
       case TopicSnapshotItem.RecentlySealed(TopicName topic, Bytes page) ->

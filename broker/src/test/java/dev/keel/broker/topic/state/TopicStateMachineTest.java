@@ -98,7 +98,6 @@ class TopicStateMachineTest {
             List.of(CopySummary.EMPTY),
             split,
             List.of(PLACEMENT, PLACEMENT),
-            0,
             List.of()));
 
     assertStale(new TopicCommand.Expire(ID, BRIEF, first, StepFunction.flat(5), 1));
@@ -115,7 +114,7 @@ class TopicStateMachineTest {
       apply(begin(ending, ROLL));
       apply(
           new TopicCommand.FinishSeal(
-              ARRIVALS, ending, List.of(summary), ROLL, List.of(PLACEMENT), 0, List.of()));
+              ARRIVALS, ending, List.of(summary), ROLL, List.of(PLACEMENT), List.of()));
     }
 
     assertThat(active().notBeforeMillis()).isEqualTo(2000);
@@ -146,7 +145,6 @@ class TopicStateMachineTest {
         List.of(new CopySummary(end, 100, 0, Map.of())),
         ROLL,
         List.of(PLACEMENT),
-        0,
         List.of(new PossibleTail(first.getFirst(), PLACEMENT.writer(), end, List.of())));
   }
 

@@ -22,11 +22,14 @@ public final class KeelProducer implements Producer {
   private final RecordAccumulator recordAccumulator;
 
   public KeelProducer(
-      ClientSession session, InFlightWindows inFlightWindows, ProducerOptions options) {
+      ClientSession session,
+      InFlightWindows inFlightWindows,
+      ProducerOptions options,
+      SequenceRules rules) {
     this.session = session;
     this.bufferBytes = options.bufferBytes();
     this.recordAccumulator =
-        new RecordAccumulator(session, inFlightWindows, options, bufferedBytes);
+        new RecordAccumulator(session, inFlightWindows, options, rules, bufferedBytes);
   }
 
   @Override
@@ -56,6 +59,14 @@ public final class KeelProducer implements Producer {
   @Override
   public CompletableFuture<Done> flush() {
     return session.submit(recordAccumulator::flush);
+  }
+
+  /**
+   * Completes once the topic's vnode has recorded how far this named producer's records have been
+   * acknowledged. A successor may then begin at the next number without leaving a gap.
+   */
+  public CompletableFuture<Done> report(String topic) {
+    return session.submit(done -> recordAccumulator.report(topic, done));
   }
 
   @Override

@@ -5,15 +5,17 @@ import dev.keel.common.NewRecord;
 import dev.keel.common.Outcome;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.record.RecordPacker;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
-import dev.keel.protocol.wire.DataRequest.Produce;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A record that the application has sent, and whose future is not yet complete. */
 final class PendingRecord {
   private static final int OVERHEAD_BYTES = 160;
+  private static final long NEVER_TRIED = Long.MAX_VALUE;
 
   final NewRecord record;
   final long size;
@@ -30,13 +32,16 @@ final class PendingRecord {
   long deadlineNanos;
 
   /** The number of the first segment at which an attempt ended without a refusal. */
-  long triedSince = Produce.NEVER_TRIED;
+  long triedSince = NEVER_TRIED;
 
   /** The topic of that segment. */
   private @Nullable TopicId triedIn;
 
   /** Whether the producer has reported the record's result. */
   boolean completed;
+
+  /** Whether it has been acknowledged. Only a {@link NamedSequence} keeps this. */
+  boolean stored;
 
   PendingRecord(NewRecord record) {
     this.record = record;
@@ -57,8 +62,15 @@ final class PendingRecord {
     return triedIn != null && !triedIn.equals(topic);
   }
 
-  Outcome outcomeOfFailure() {
-    return triedSince == Produce.NEVER_TRIED ? Outcome.REFUSED : Outcome.UNKNOWN;
+  boolean mayBeStored() {
+    return triedSince != NEVER_TRIED;
+  }
+
+  /** A record below its name's floor may have been stored by an earlier producer. */
+  Outcome outcomeOf(Failure failure) {
+    return mayBeStored() || failure.equals(NameClaim.NUMBER_PASSED)
+        ? Outcome.UNKNOWN
+        : Outcome.REFUSED;
   }
 
   /** About how much memory it holds. */

@@ -4,9 +4,11 @@ import dev.keel.client.Receipt;
 import dev.keel.client.RecordId;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.record.BatchFlags;
 import dev.keel.protocol.record.RecordPacker;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.SegmentLocation;
@@ -40,6 +42,7 @@ final class ProducePipeline {
   private final TopicAccumulator accumulator;
   private final ProducerId producer;
   private final SegmentLocation location;
+  private final ProducerHistory history;
   private final Deque<PendingRecord> unsent = new ArrayDeque<>();
   private final Deque<InFlightBatch> inFlight = new ArrayDeque<>();
   private final List<PendingRecord> unacknowledged = new ArrayList<>();
@@ -50,11 +53,13 @@ final class ProducePipeline {
       InFlightWindow inFlightWindow,
       TopicAccumulator accumulator,
       ProducerId producer,
-      SegmentLocation location) {
+      SegmentLocation location,
+      ProducerHistory history) {
     this.inFlightWindow = inFlightWindow;
     this.accumulator = accumulator;
     this.producer = producer;
     this.location = location;
+    this.history = history;
   }
 
   KeyRange range() {
@@ -63,6 +68,11 @@ final class ProducePipeline {
 
   SegmentId segment() {
     return location.segment();
+  }
+
+  /** What the segments before this one hold of the producer. */
+  ProducerHistory history() {
+    return history;
   }
 
   void add(PendingRecord record) {
@@ -133,14 +143,18 @@ final class ProducePipeline {
   private Produce pack(List<PendingRecord> records, int bytes, long previous) {
     RecordPacker packer = new RecordPacker(bytes);
     long[] sequences = new long[records.size()];
-    long triedSince = Produce.NEVER_TRIED;
     for (int i = 0; i < sequences.length; i++) {
       packer.add(records.get(i).record);
       sequences[i] = records.get(i).sequence;
-      triedSince = Math.min(triedSince, records.get(i).triedSince);
     }
     return new Produce(
-            location.segment(), producer, previous, sequences, packer.finish(), triedSince)
+            location.segment(),
+            producer,
+            previous,
+            sequences,
+            packer.finish(),
+            BatchFlags.NONE,
+            history.claim())
         .compressed();
   }
 

@@ -10,7 +10,6 @@ import dev.keel.common.Outcome;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
-import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.runtime.DeadlineTimer;
 import java.time.Duration;
@@ -51,6 +50,7 @@ final class RecordAccumulator implements ClientSession.Resource {
   private final ClientSession session;
   private final InFlightWindows inFlightWindows;
   private final ProducerOptions options;
+  private final SequenceRules rules;
   private final AtomicLong bufferedBytes;
   private final Map<String, TopicAccumulator> byTopic = new LinkedHashMap<>();
   private final Deque<Flush> flushes = new ArrayDeque<>();
@@ -64,10 +64,12 @@ final class RecordAccumulator implements ClientSession.Resource {
       ClientSession session,
       InFlightWindows inFlightWindows,
       ProducerOptions options,
+      SequenceRules rules,
       AtomicLong bufferedBytes) {
     this.inFlightWindows = inFlightWindows;
     this.session = session;
     this.options = options;
+    this.rules = rules;
     this.bufferedBytes = bufferedBytes;
     this.expiry = new DeadlineTimer(session.loop(), this::expire);
   }
@@ -96,7 +98,7 @@ final class RecordAccumulator implements ClientSession.Resource {
   }
 
   void fail(PendingRecord record, Failure failure) {
-    complete(record, Result.failed(failure.withOutcome(record.outcomeOfFailure())));
+    complete(record, Result.failed(failure.withOutcome(record.outcomeOf(failure))));
     if (options.name() != null) {
       stop(failure);
     }
@@ -118,6 +120,16 @@ final class RecordAccumulator implements ClientSession.Resource {
     }
   }
 
+  /** Has the topic's vnode record how far a named producer's records are acknowledged. */
+  void report(String topic, Callback<Done> done) {
+    TopicAccumulator accumulator = byTopic.get(topic);
+    if (accumulator == null) {
+      done.fail(refusal != null ? refusal : ClientSession.CLOSED);
+    } else {
+      accumulator.report(done);
+    }
+  }
+
   void awaitRoom(Callback<Done> done) {
     roomWaiters.add(done);
     wakeWaiters();
@@ -126,7 +138,13 @@ final class RecordAccumulator implements ClientSession.Resource {
   @Override
   public void finish(Callback<Done> done) {
     refusal = ClientSession.CLOSED;
-    flushes.add(new Flush(lastSendIndex, incomplete, done));
+    Callback<Done> flushed =
+        result -> {
+          // Without this, a successor that begins at the next number would raise the name's floor.
+          byTopic.values().forEach(accumulator -> accumulator.report(Callback.ignore()));
+          done.complete(result);
+        };
+    flushes.add(new Flush(lastSendIndex, incomplete, flushed));
     wakeWaiters();
   }
 
@@ -153,11 +171,8 @@ final class RecordAccumulator implements ClientSession.Resource {
   }
 
   private TopicAccumulator open(String topic) {
-    String name = options.name();
-    ProducerId id =
-        name != null ? ProducerId.named(name) : ProducerId.anonymous(session.loop().random());
     return new TopicAccumulator(
-        session, inFlightWindows, this, new TopicName(topic), id, options.firstSequence());
+        session, inFlightWindows, this, new TopicName(topic), options, rules);
   }
 
   private void expire() {

@@ -1,12 +1,19 @@
 package dev.keel.client.internal.produce;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.client.ProducerOptions;
 import dev.keel.client.Receipt;
 import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.NameClaim;
+import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.SegmentLocation;
@@ -15,13 +22,16 @@ import dev.keel.protocol.wire.TopicRequest.Locate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +51,11 @@ final class TopicAccumulator {
           ErrorCode.CONFLICT,
           "The topic was deleted, perhaps with this record in it, and has been made again.");
 
+  private static final Failure FORGOTTEN =
+      Failure.unknown(
+          ErrorCode.CONFLICT,
+          "The topic has forgotten the producer since the record was sent, and cannot tell whether it has it.");
+
   /**
    * A look-up may outlive the records that began it, so that later ones find their pipeline open.
    */
@@ -51,6 +66,7 @@ final class TopicAccumulator {
   private final RecordAccumulator owner;
   private final TopicName topic;
   private final ProducerId producer;
+  private final @Nullable NamedSequence named;
   private final NavigableMap<Long, ProducePipeline> pipelines = new TreeMap<>();
   private final Queue<PendingRecord> unrouted =
       new PriorityQueue<>(Comparator.comparingLong(record -> record.sequence));
@@ -66,31 +82,46 @@ final class TopicAccumulator {
       InFlightWindows inFlightWindows,
       RecordAccumulator owner,
       TopicName topic,
-      ProducerId producer,
-      long firstSequence) {
+      ProducerOptions options,
+      SequenceRules rules) {
     this.inFlightWindows = inFlightWindows;
     this.session = session;
     this.owner = owner;
     this.topic = topic;
-    this.producer = producer;
-    this.lastSequence = firstSequence;
-    // On the wire, numbers begin at 1.
+    String name = options.name();
+    this.producer =
+        name != null ? ProducerId.named(name) : ProducerId.anonymous(session.loop().random());
+    this.lastSequence = options.firstSequence(); // On the wire, numbers begin at 1.
+    this.named =
+        name == null
+            ? null
+            : new NamedSequence(
+                session, topic, producer, lastSequence + 1, rules, this::claimAgain);
   }
 
   void add(PendingRecord record) {
     record.sequence = ++lastSequence;
+    if (named != null) {
+      named.add(record);
+    }
     ProducePipeline pipeline = pipelineOf(record);
     if (pipeline == null) {
       // If nothing waits, those that failed have given up. Their backoff might outlast this one
-
       // too.
       failures = locating ? failures : 0;
       unrouted.add(record);
       locateSoon();
-    } else if (record.size > maxRecordBytes) {
-      owner.fail(record, tooLarge());
+    } else if (!offer(record, pipeline)) {
+      settle(record, pipeline);
+    }
+  }
+
+  /** Has the vnode record how far a named producer's records are acknowledged. */
+  void report(Callback<Done> done) {
+    if (named == null) {
+      done.ok(Done.DONE);
     } else {
-      pipeline.add(record);
+      named.report(done);
     }
   }
 
@@ -100,6 +131,9 @@ final class TopicAccumulator {
   }
 
   void acknowledged(PendingRecord record, Receipt receipt) {
+    if (named != null) {
+      named.acknowledged(record);
+    }
     owner.succeed(record, receipt);
   }
 
@@ -157,6 +191,54 @@ final class TopicAccumulator {
         : null;
   }
 
+  /** Adds the record to its pipeline, unless its result is known without sending it. */
+  private boolean offer(PendingRecord record, ProducePipeline pipeline) {
+    boolean mustSend = resultWithoutSending(record, pipeline) == null;
+    if (mustSend) {
+      pipeline.add(record);
+    }
+    return mustSend;
+  }
+
+  private void settle(PendingRecord record, ProducePipeline pipeline) {
+    switch (requireNonNull(resultWithoutSending(record, pipeline))) {
+      case Result.Ok<Receipt>(var receipt) -> acknowledged(record, receipt);
+      case Result.Failed<Receipt>(var failure) -> owner.fail(record, failure);
+    }
+  }
+
+  private @Nullable Result<Receipt> resultWithoutSending(
+      PendingRecord record, ProducePipeline pipeline) {
+    ProducerHistory history = pipeline.history();
+    if (record.size > maxRecordBytes) {
+      return Result.failed(tooLarge());
+    } else if (record.mayBeInEarlierTopicThan(pipeline.segment().topic())) {
+      return Result.failed(TOPIC_DELETED);
+    } else if (history.claim() != null && record.sequence < history.claim().floor()) {
+      return Result.failed(NameClaim.NUMBER_PASSED);
+    } else if (record.sequence <= history.lastSequence().at(record.keyHash)) {
+      return Result.ok(new Receipt(Optional.empty()));
+    } else if (record.mayBeStored()
+        && record.triedSince <= history.forgottenThrough().at(record.keyHash)) {
+      return Result.failed(FORGOTTEN);
+    }
+    return null;
+  }
+
+  /**
+   * The topic no longer knows the name: it has expired, or the topic was made again. A new claim
+   * could not tell a resend for one.
+   */
+  private void claimAgain() {
+    requireNonNull(named).dropClaim();
+    pipelines.values().forEach(pipeline -> unrouted.addAll(pipeline.stop()));
+    pipelines.clear();
+    if (unrouted.stream().anyMatch(PendingRecord::mayBeStored)) {
+      failUnrouted(lastSequence, FORGOTTEN);
+    }
+    locateSoon();
+  }
+
   private void tryAgain(Failure why) {
     failures++;
     rememberFailure(why);
@@ -179,14 +261,6 @@ final class TopicAccumulator {
       locating = false;
       return;
     }
-    KeySet withoutPipeline = KeySet.ALL;
-    for (ProducePipeline pipeline : pipelines.values()) {
-      withoutPipeline = withoutPipeline.minus(KeySet.of(pipeline.range()));
-    }
-    var request =
-        new Locate(
-            topic, null, withoutPipeline.at(SegmentLocation.TAIL), List.copyOf(failedSegments));
-    failedSegments.clear();
     long wanted =
         unrouted.stream().mapToLong(record -> record.deadlineNanos - now).max().orElseThrow();
     Duration limit =
@@ -194,32 +268,49 @@ final class TopicAccumulator {
             Math.clamp(
                 wanted, MIN_LOCATE_TIMEOUT.toNanos(), ClientSession.REQUEST_TIMEOUT.toNanos()));
     long askedAfter = lastSequence;
-    session.call(
-        request, limit, Callback.of(this::located, failure -> notLocated(askedAfter, failure)));
+    Consumer<Failure> onFailure = failure -> notLocated(askedAfter, failure);
+    if (named != null && !named.isClaimed()) {
+      named.claim(limit, Callback.of(claimed -> locate(), onFailure));
+    } else {
+      session.call(nextLookUp(), limit, Callback.of(this::located, onFailure));
+    }
+  }
+
+  private Locate nextLookUp() {
+    KeySet withoutPipeline = KeySet.ALL;
+    for (ProducePipeline pipeline : pipelines.values()) {
+      withoutPipeline = withoutPipeline.minus(KeySet.of(pipeline.range()));
+    }
+    List<SegmentId> suspects = List.copyOf(failedSegments);
+    failedSegments.clear();
+    return new Locate(topic, null, withoutPipeline.at(SegmentLocation.TAIL), suspects, producer);
   }
 
   private void located(Locate.Locations found) {
     maxRecordBytes = session.maxRecordBytes();
-    found.locations().forEach(this::openPipeline);
+    if (named != null && !named.isKnownIn(found.history())) {
+      locating = false;
+      claimAgain();
+      return;
+    }
+    found.locations().forEach(location -> openPipeline(location, found.history()));
     List<PendingRecord> withoutPipeline = new ArrayList<>();
-    List<PendingRecord> oversized = new ArrayList<>();
-    List<PendingRecord> ofDeletedTopic = new ArrayList<>();
+    Map<PendingRecord, ProducePipeline> settled = new LinkedHashMap<>();
     while (!unrouted.isEmpty()) {
       PendingRecord record = unrouted.remove();
       ProducePipeline pipeline = pipelineOf(record);
-      if (record.size > maxRecordBytes) {
-        oversized.add(record);
-      } else if (pipeline == null) {
+      if (pipeline == null) {
         withoutPipeline.add(record);
-      } else if (record.mayBeInEarlierTopicThan(pipeline.segment().topic())) {
-        ofDeletedTopic.add(record);
-      } else {
-        pipeline.add(record);
+      } else if (!offer(record, pipeline)) {
+        settled.put(record, pipeline);
       }
     }
     unrouted.addAll(withoutPipeline);
-    oversized.forEach(record -> owner.fail(record, tooLarge()));
-    ofDeletedTopic.forEach(record -> owner.fail(record, TOPIC_DELETED));
+    // A failure stops a named producer, so all the other records must be in their places first.
+    settled.forEach(this::settle);
+    if (named != null) {
+      named.located(found.history());
+    }
     locating = false;
     if (!unrouted.isEmpty()) {
       tryAgain(TIMED_OUT);
@@ -231,7 +322,7 @@ final class TopicAccumulator {
    * first, and the merged range gets a pipeline only once those records are back here, ahead of the
    * later ones.
    */
-  private void openPipeline(SegmentLocation location) {
+  private void openPipeline(SegmentLocation location, ProducerHistory history) {
     KeyRange range = location.range();
     List<ProducePipeline> overlapping =
         pipelines.values().stream()
@@ -243,7 +334,11 @@ final class TopicAccumulator {
       pipelines.put(
           range.from(),
           new ProducePipeline(
-              inFlightWindows.to(location.sources().getFirst()), this, producer, location));
+              inFlightWindows.to(location.sources().getFirst()),
+              this,
+              producer,
+              location,
+              history));
     }
   }
 

@@ -7,6 +7,7 @@ import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.SegmentLocation;
@@ -184,7 +185,8 @@ final class TopicFetcher {
       return;
     }
     if (!knownLocations.isEmpty()) {
-      var locations = new Locate.Locations(List.copyOf(knownLocations), Map.of());
+      var locations =
+          new Locate.Locations(List.copyOf(knownLocations), Map.of(), ProducerHistory.NONE);
       knownLocations.clear();
       locating = false;
       located(locations);

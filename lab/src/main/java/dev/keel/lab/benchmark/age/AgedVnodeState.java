@@ -13,7 +13,6 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.Placement;
-import dev.keel.protocol.segment.ProducerTable;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.TopicName;
@@ -75,8 +74,7 @@ record AgedVnodeState(AgePlan plan, List<DiskId> disks, long nowMillis) {
             List.of(0L),
             0));
     items.add(
-        new TopicSnapshotItem.Active(
-            name, new ActiveRange(active, 1, ProducerTable.EMPTY, 0, List.of(), null, false)));
+        new TopicSnapshotItem.Active(name, new ActiveRange(active, 1, 0, List.of(), null, false)));
     for (int from = 0; from < sealed; from += PACKING.segmentsPerPage()) {
       int end = Math.min(sealed, from + PACKING.segmentsPerPage());
       items.add(new TopicSnapshotItem.SealedPage(name, page(first, from, end)));

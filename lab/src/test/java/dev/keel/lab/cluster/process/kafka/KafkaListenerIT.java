@@ -186,6 +186,29 @@ class KafkaListenerIT {
   }
 
   @Test
+  void aBatchThatIsStoredIsAnsweredThoughAnEarlierOneFailed() throws IOException {
+    String topic = cluster.createTopic("behind");
+    try (var client = new RawKafkaClient(cluster.listener(0))) {
+      client.produce("absent", batch(13, 0, "a1")).produce(topic, batch(13, 0, "a1"));
+      assertThat(client.answer()).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+      List<Errors> answers = client.answersUntilClosed();
+
+      assertThat(cluster.values(topic)).hasSize(Collections.frequency(answers, Errors.NONE));
+    }
+  }
+
+  @Test
+  void aHeaderWhoseNameIsNotTextIsRefused() throws IOException {
+    String topic = cluster.createTopic("latin");
+    String command = "echo docked | kcat -b $0 -P -t $1 -H \"$(printf 'Troms\\370=port')\"";
+
+    CommandResult kcat = cluster.start("sh", "-c", command, cluster.listener(0), topic).finish();
+
+    assertThat(cluster.read(topic)).isEmpty();
+    assertThat(kcat.stderr()).contains("Broker failed to validate record");
+  }
+
+  @Test
   void aProducerCarriesOnAfterARecordThatIsRefused() throws Exception {
     String topic = cluster.createTopic("picky");
     try (KafkaProducer<String, String> producer =

@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.keel.lab.cluster.process.fixture.TestProcess;
 import dev.keel.protocol.cluster.Address;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
@@ -72,6 +74,17 @@ final class RawKafkaClient implements AutoCloseable {
     DataInputStream input = new DataInputStream(socket.getInputStream());
     ByteBuffer frame = ByteBuffer.wrap(input.readNBytes(input.readInt()));
     return AbstractResponse.parseResponse(frame, header()).errorCounts().keySet().iterator().next();
+  }
+
+  List<Errors> answersUntilClosed() throws IOException {
+    List<Errors> answers = new ArrayList<>();
+    try {
+      while (true) {
+        answers.add(answer());
+      }
+    } catch (EOFException closed) {
+      return answers;
+    }
   }
 
   /** Whether the listener has closed the connection with nothing more to say. */

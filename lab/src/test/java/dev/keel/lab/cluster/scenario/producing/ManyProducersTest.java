@@ -92,7 +92,12 @@ class ManyProducersTest {
     cluster.createTopic("arrivals");
     cluster.await(sendAs("berth-7", "a1"));
 
-    passThrough(7, i -> ProducerId.named("passer-" + i));
+    for (int thousands = 0; thousands < 70; thousands++) {
+      IntStream.range(1000 * thousands, 1000 * (thousands + 1))
+          .mapToObj(i -> sendAs("passer-" + i, ""))
+          .toList()
+          .forEach(answer -> cluster.runUntil(answer::isDone));
+    }
     passThrough(7, i -> new ProducerId(FAR + i));
     cluster.await(sendAs("berth-7", "a1"));
 
@@ -101,12 +106,30 @@ class ManyProducersTest {
         .extracting(Failure::code, Failure::outcome)
         .containsExactly(ErrorCode.CONFLICT, Outcome.REFUSED);
     for (int hours = 0; hours < 24; hours++) {
-      cluster.brokers().forEach(broker -> broker.machine().clock().jump(Duration.ofHours(1)));
+      letPass(Duration.ofHours(1));
       cluster.awaitFailure(sendAs("berth-8", "a2"));
-      cluster.runFor(Duration.ofMillis(200));
-      openWriters();
     }
+    // The names were dated only after the first jump.
+    letPass(Duration.ofMinutes(70));
     cluster.await(sendAs("berth-8", "a2"));
+  }
+
+  @Test
+  void aNameThatHasExpiredBeginsAfreshThoughItsSegmentIsStillOpen() {
+    cluster.createTopic("arrivals");
+    cluster.await(sendAs("berth-7", "a1"));
+    for (int days = 0; days < 3; days++) {
+      letPass(Duration.ofDays(1));
+    }
+
+    cluster.await(sendAs("berth-7", "a2"));
+
+    assertThat(storedUnderA()).containsExactly("a1", "a2");
+  }
+
+  private void letPass(Duration time) {
+    cluster.brokers().forEach(broker -> broker.machine().clock().jump(time));
+    cluster.runFor(Duration.ofSeconds(2));
   }
 
   private CompletableFuture<Receipt> sendAs(String name, String value) {

@@ -18,7 +18,6 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.ProducerId;
-import dev.keel.protocol.segment.ProducerTable;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.SegmentLocation;
@@ -68,7 +67,7 @@ class FencingRulesTest {
 
   @Test
   void aWriterThatHasReportedAnEndNeverOpensEvenIfItHadNotBegun() {
-    var open = new Open(ARRIVALS, TopicSettings.DEFAULT, segment, ProducerTable.EMPTY, 0);
+    var open = new Open(ARRIVALS, TopicSettings.DEFAULT, segment, 0);
 
     assertThat(cluster.await(peer.send(writer, new Stop(segment)))).isEqualTo(CopySummary.EMPTY);
 

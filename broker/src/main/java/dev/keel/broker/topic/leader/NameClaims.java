@@ -1,0 +1,58 @@
+package dev.keel.broker.topic.leader;
+
+import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.producers.NamedProducer;
+import dev.keel.broker.topic.state.Topic;
+import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.NameClaim;
+import dev.keel.protocol.wire.TopicRequest.ClaimName;
+import dev.keel.protocol.wire.TopicRequest.MarkStored;
+
+/** Serves the requests with which named producers begin, and report their progress. */
+final class NameClaims {
+  private static final long MAX_SEQUENCE = Long.MAX_VALUE / 4 * 3;
+
+  private final TopicContext context;
+
+  NameClaims(TopicContext context) {
+    this.context = context;
+  }
+
+  void claim(Topic topic, ClaimName request, Callback<NameClaim> done) {
+    Result<NameClaim> answer = topic.producers().answerWithoutChange(request);
+    if (request.first() < 1 || request.first() > MAX_SEQUENCE) {
+      done.refuse(ErrorCode.BAD_REQUEST, "The sequence number is out of range.");
+    } else if (request.id() != null && !request.id().equals(topic.id())) {
+      done.refuse(ErrorCode.CONFLICT, "The topic has been deleted and made again.");
+    } else if (answer != null) {
+      done.complete(answer);
+    } else {
+      var command = new TopicCommand.Claim(topic.id(), request, context.loop().random().nextLong());
+      context
+          .leadership()
+          .propose(command, done.delegateFailure(applied -> grant(topic, request, done)));
+    }
+  }
+
+  void markStored(MarkStored request, Callback<Done> done) {
+    if (request.below() > MAX_SEQUENCE) {
+      done.refuse(ErrorCode.BAD_REQUEST, "The sequence number is out of range.");
+    } else {
+      context.leadership().propose(new TopicCommand.Mark(request), done);
+    }
+  }
+
+  /** Later entries may have been applied too, so the claim is checked once more. */
+  private static void grant(Topic topic, ClaimName request, Callback<NameClaim> done) {
+    NamedProducer named = topic.producers().named(request.name());
+    if (named == null || request.first() > named.next()) {
+      done.refuse(ErrorCode.UNAVAILABLE, "The producer's name has just expired.");
+    } else {
+      done.ok(named.claim());
+    }
+  }
+}

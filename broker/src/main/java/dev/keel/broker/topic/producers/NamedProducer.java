@@ -1,0 +1,69 @@
+package dev.keel.broker.topic.producers;
+
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.segment.NameClaim;
+import dev.keel.protocol.segment.ProducerHistory;
+import dev.keel.protocol.segment.ProducerId;
+
+/**
+ * What a topic knows of one name. Every record from {@code floor} up to {@code next} is stored.
+ *
+ * @param ahead for each key, the last number in a sealed segment, where that is {@code next} or
+ *     more
+ * @param usedByMillis a time by which the name had last been used, or {@link ProducerTable#UNDATED}
+ */
+public record NamedProducer(
+    ProducerId name,
+    long incarnation,
+    long floor,
+    long next,
+    StepFunction ahead,
+    long usedByMillis) {
+  static NamedProducer startingAt(ProducerId name, long incarnation, long first) {
+    return new NamedProducer(
+        name, incarnation, first, first, StepFunction.NONE, ProducerTable.UNDATED);
+  }
+
+  /** The identity that its batches bear. */
+  ProducerId id() {
+    return name.in(incarnation);
+  }
+
+  public NameClaim claim() {
+    return new NameClaim(incarnation, floor);
+  }
+
+  ProducerHistory history() {
+    return new ProducerHistory(ahead.max(StepFunction.flat(next - 1)), StepFunction.NONE, claim());
+  }
+
+  /** What {@link #ahead} costs, in steps. The arrays' headers take as much as four. */
+  int weight() {
+    return ahead.isEmpty() ? 0 : ahead.size() + 4;
+  }
+
+  NamedProducer storedBelow(long sequence) {
+    long raised = Math.max(next, sequence);
+    StepFunction left = ahead.map(last -> last < raised ? StepFunction.ABSENT : last);
+    return new NamedProducer(name, incarnation, floor, raised, left, usedByMillis);
+  }
+
+  /**
+   * Nothing says whether the numbers that are skipped were stored, so the floor rises over them.
+   */
+  NamedProducer skippedTo(long sequence) {
+    NamedProducer raised = storedBelow(sequence);
+    return new NamedProducer(
+        name, incarnation, raised.next, raised.next, raised.ahead, usedByMillis);
+  }
+
+  NamedProducer sealed(KeyRange keys, long last) {
+    StepFunction raised = last < next ? ahead : ahead.max(StepFunction.over(keys, last));
+    return new NamedProducer(name, incarnation, floor, next, raised, usedByMillis);
+  }
+
+  NamedProducer dated(long millis) {
+    return new NamedProducer(name, incarnation, floor, next, ahead, millis);
+  }
+}

@@ -1,0 +1,55 @@
+package dev.keel.broker.topic.producers;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+import java.util.function.ToLongFunction;
+
+/**
+ * Bounds the producer tables of one vnode to about 28 MiB of heap. It depends only on replicated
+ * state, so every replica enforces it alike as it applies an entry.
+ */
+public final class ProducerBudget {
+  /** How many names a topic takes for each of its ranges, and how many rows it keeps. */
+  private static final long PER_RANGE = 50_000;
+
+  /** A name takes about 200 bytes. One topic cannot take the room of all the others. */
+  private static final long NAMES_PER_TOPIC = 80_000;
+
+  private static final long NAMES_PER_VNODE = 90_000;
+
+  /** A step of a named producer takes 16 bytes, and so does a row of an unnamed one. */
+  private static final long STEPS_PER_VNODE = 400_000;
+
+  private static final long ROWS_PER_VNODE = 300_000;
+
+  private ProducerBudget() {}
+
+  /** Whether a topic has room for a new name. {@code all} are the tables of its vnode. */
+  public static boolean hasRoomForName(ProducerTable table, int ranges, List<ProducerTable> all) {
+    return table.names() < Math.min(PER_RANGE * ranges, NAMES_PER_TOPIC)
+        && all.stream().mapToLong(ProducerTable::names).sum() < NAMES_PER_VNODE;
+  }
+
+  /**
+   * A seal cannot be refused, so it is paid for by forgetting. A resend of what was forgotten is
+   * told that its outcome is unknown.
+   */
+  public static void enforceAfterSeal(ProducerTable table, int ranges, List<ProducerTable> all) {
+    table.limitRows(PER_RANGE * ranges);
+    shrinkLargest(all, ROWS_PER_VNODE, ProducerTable::rows, ProducerTable::limitRows);
+    shrinkLargest(all, STEPS_PER_VNODE, ProducerTable::steps, ProducerTable::limitSteps);
+  }
+
+  private static void shrinkLargest(
+      List<ProducerTable> all,
+      long budget,
+      ToLongFunction<ProducerTable> size,
+      ObjLongConsumer<ProducerTable> limit) {
+    while (all.stream().mapToLong(size).sum() > budget) {
+      ProducerTable largest = Collections.max(all, Comparator.comparingLong(size));
+      limit.accept(largest, size.applyAsLong(largest) * 7 / 8);
+    }
+  }
+}

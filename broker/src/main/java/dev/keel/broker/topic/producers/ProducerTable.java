@@ -1,0 +1,248 @@
+package dev.keel.broker.topic.producers;
+
+import dev.keel.broker.clock.MajorityTime;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.NameClaim;
+import dev.keel.protocol.segment.ProducerHistory;
+import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.wire.TopicRequest.ClaimName;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The producers of one topic.
+ *
+ * <p>An unnamed producer knows when it is resending, so it may be forgotten early and told so. A
+ * named one may be a successor that does not know, so it is kept for a whole day, and new names are
+ * refused while there is no room.
+ */
+public final class ProducerTable {
+  /** The table in a snapshot. */
+  public record Saved(
+      List<NamedProducer> names, List<SegmentProducers> segments, StepFunction forgottenThrough) {}
+
+  /** Stands for a time until the majority's clock has been read. */
+  static final long UNDATED = Long.MAX_VALUE;
+
+  /** A day, and more than the minute by which a producer's reports may lag its records. */
+  private static final long NAME_EXPIRY_MILLIS = Duration.ofDays(1).plusMinutes(5).toMillis();
+
+  /** Twice as long as an unnamed producer may retry. */
+  private static final long SEGMENT_EXPIRY_MILLIS = Duration.ofHours(2).toMillis();
+
+  private static final Failure GAP =
+      Failure.refused(
+          ErrorCode.BAD_REQUEST,
+          "The producer's earlier records are not all stored: send them first.");
+
+  /** The name that has been unused for longest comes first. */
+  private final SequencedMap<ProducerId, NamedProducer> names = new LinkedHashMap<>();
+
+  private final Map<ProducerId, ProducerId> namesById = new HashMap<>();
+  private final Deque<SegmentProducers> segments = new ArrayDeque<>(0);
+  private StepFunction forgottenThrough = StepFunction.NONE;
+  private long steps;
+  private long rows;
+
+  public @Nullable NamedProducer named(ProducerId name) {
+    return names.get(name);
+  }
+
+  /**
+   * The producer's history, which is complete for the hashes from {@code from} up to {@code to}.
+   */
+  public ProducerHistory historyOf(ProducerId producer, long from, long to) {
+    NamedProducer named = names.get(producer);
+    if (named != null) {
+      return named.history();
+    }
+    StepFunction last = StepFunction.NONE;
+    for (SegmentProducers segment : segments) {
+      if (segment.keys().from() < to && from < segment.keys().to()) {
+        StepFunction found = segment.lastSequenceOf(producer);
+        last = found.isEmpty() ? last : last.max(found);
+      }
+    }
+    return new ProducerHistory(last, forgottenThrough, null);
+  }
+
+  /** The answer to a claim that would change nothing, and so needs no Raft entry; or null. */
+  public @Nullable Result<NameClaim> answerWithoutChange(ClaimName claim) {
+    NamedProducer known = names.get(claim.name());
+    if (known == null) {
+      return null;
+    } else if (claim.first() < known.floor()) {
+      return Result.failed(NameClaim.NUMBER_PASSED);
+    } else if (claim.first() > known.next()) {
+      return claim.maySkip() ? null : Result.failed(GAP);
+    }
+    return known.usedByMillis() == UNDATED ? Result.ok(known.claim()) : null;
+  }
+
+  /** The caller has checked that there is room, if the name is new. */
+  public Result<Done> claim(ClaimName claim, long incarnation) {
+    Result<NameClaim> answer = answerWithoutChange(claim);
+    if (answer != null) {
+      return answer.map(granted -> Done.DONE);
+    }
+    NamedProducer known = names.get(claim.name());
+    if (known == null) {
+      add(NamedProducer.startingAt(claim.name(), incarnation, claim.first()));
+    } else {
+      use(claim.first() > known.next() ? known.skippedTo(claim.first()) : known);
+    }
+    return Result.ok(Done.DONE);
+  }
+
+  /** The producer's claim began within what was stored, so its word extends that without a gap. */
+  public Result<Done> markStored(ProducerId name, long incarnation, long below) {
+    NamedProducer known = names.get(name);
+    if (known == null || known.incarnation() != incarnation) {
+      return Result.refused(ErrorCode.CONFLICT, "The topic has forgotten the producer's name.");
+    }
+    use(known.storedBelow(below));
+    return Result.ok(Done.DONE);
+  }
+
+  public void addSealed(long segment, KeyRange keys, Map<ProducerId, Long> lastSequences) {
+    Map<ProducerId, Long> unnamed = new HashMap<>();
+    lastSequences.forEach(
+        (producer, last) -> {
+          ProducerId name = namesById.get(producer);
+          NamedProducer named = name == null ? null : names.get(name);
+          if (named == null) {
+            unnamed.put(producer, last);
+          } else {
+            put(named.sealed(keys, last));
+          }
+        });
+    if (!unnamed.isEmpty()) {
+      add(SegmentProducers.of(segment, keys, unnamed));
+    }
+  }
+
+  /**
+   * After a loss of acknowledged records, a producer's word no longer shows that they are stored.
+   */
+  public void doubtAcknowledged() {
+    List.copyOf(names.values()).forEach(named -> put(named.skippedTo(named.next())));
+  }
+
+  public boolean isEmpty() {
+    return names.isEmpty() && segments.isEmpty();
+  }
+
+  /** Whether {@link #age} would change anything. */
+  public boolean isDue(MajorityTime now) {
+    return isDue(
+            names.values().stream().mapToLong(NamedProducer::usedByMillis), NAME_EXPIRY_MILLIS, now)
+        || isDue(
+            segments.stream().mapToLong(SegmentProducers::sealedByMillis),
+            SEGMENT_EXPIRY_MILLIS,
+            now);
+  }
+
+  /** Dates what has no date, or one in the future, and forgets what has expired. */
+  public void age(MajorityTime now) {
+    for (NamedProducer named : List.copyOf(names.values())) {
+      if (named.usedByMillis() > now.latestMillis()) {
+        put(named.dated(now.latestMillis()));
+      } else if (now.earliestMillis() - named.usedByMillis() > NAME_EXPIRY_MILLIS) {
+        names.remove(named.name());
+        namesById.remove(named.id());
+        steps -= named.weight();
+      }
+    }
+    for (int left = segments.size(); left > 0; left--) {
+      SegmentProducers segment = segments.removeFirst();
+      segments.add(segment.dated(Math.min(segment.sealedByMillis(), now.latestMillis())));
+    }
+    while (!segments.isEmpty()
+        && now.earliestMillis() - segments.getFirst().sealedByMillis() > SEGMENT_EXPIRY_MILLIS) {
+      forgetOldestSegment();
+    }
+  }
+
+  public Saved save() {
+    return new Saved(List.copyOf(names.values()), List.copyOf(segments), forgottenThrough);
+  }
+
+  public void restore(Saved saved) {
+    saved.names().forEach(this::add);
+    saved.segments().forEach(this::add);
+    forgottenThrough = saved.forgottenThrough();
+  }
+
+  long names() {
+    return names.size();
+  }
+
+  long steps() {
+    return steps;
+  }
+
+  long rows() {
+    return rows;
+  }
+
+  /** Forgets the oldest segments' unnamed producers, until at most so many rows are left. */
+  void limitRows(long most) {
+    while (rows > most) {
+      forgetOldestSegment();
+    }
+  }
+
+  /** Raises the floors of the names unused for longest, until at most so many steps are left. */
+  void limitSteps(long most) {
+    for (NamedProducer named : List.copyOf(names.values())) {
+      if (steps > most && !named.ahead().isEmpty()) {
+        put(named.skippedTo(named.ahead().highest() + 1));
+      }
+    }
+  }
+
+  private static boolean isDue(LongStream dates, long expiryMillis, MajorityTime now) {
+    return dates.anyMatch(
+        date -> date > now.latestMillis() || now.earliestMillis() - date > expiryMillis);
+  }
+
+  private void forgetOldestSegment() {
+    SegmentProducers oldest = segments.removeFirst();
+    rows -= oldest.weight();
+    forgottenThrough = forgottenThrough.max(StepFunction.over(oldest.keys(), oldest.segment()));
+  }
+
+  private void add(SegmentProducers segment) {
+    segments.add(segment);
+    rows += segment.weight();
+  }
+
+  private void add(NamedProducer named) {
+    namesById.put(named.id(), named.name());
+    put(named);
+  }
+
+  private void use(NamedProducer named) {
+    NamedProducer used = named.dated(UNDATED);
+    put(used);
+    names.putLast(used.name(), used);
+  }
+
+  private void put(NamedProducer named) {
+    NamedProducer old = names.put(named.name(), named);
+    steps += named.weight() - (old == null ? 0 : old.weight());
+  }
+}

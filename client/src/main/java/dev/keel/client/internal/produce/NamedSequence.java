@@ -1,0 +1,173 @@
+package dev.keel.client.internal.produce;
+
+import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.NameClaim;
+import dev.keel.protocol.segment.ProducerHistory;
+import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.TopicRequest.ClaimName;
+import dev.keel.protocol.wire.TopicRequest.MarkStored;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A named producer's dealings with one topic's vnode. A writer sees only its own range's numbers,
+ * so only the vnode can notice a gap: the producer tells it where it begins, and from time to time
+ * how far its records are all stored.
+ */
+final class NamedSequence {
+  /** Each report also keeps the name from expiring. */
+  private static final long REPORT_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** Longer than any record is retried for, and far shorter than a name is remembered. */
+  private static final long CLAIM_NANOS = Duration.ofHours(2).toNanos();
+
+  /** A report lets the vnode drop the steps of a history, so a long one brings it forward. */
+  private static final int REPORT_AT_STEPS = 8;
+
+  private final ClientSession session;
+  private final TopicName topic;
+  private final ProducerId name;
+  private final SequenceRules rules;
+  private final Runnable onForgotten;
+
+  /** From the first record that is not acknowledged, in order. */
+  private final Deque<PendingRecord> open = new ArrayDeque<>();
+
+  private final List<Callback<Done>> awaitingReport = new ArrayList<>();
+  private @Nullable NameClaim claim;
+  private long storedBelow;
+  private long reportedBelow;
+  private long confirmedNanos;
+  private boolean reporting;
+
+  NamedSequence(
+      ClientSession session,
+      TopicName topic,
+      ProducerId name,
+      long first,
+      SequenceRules rules,
+      Runnable onForgotten) {
+    this.session = session;
+    this.topic = topic;
+    this.name = name;
+    this.storedBelow = first;
+    this.rules = rules;
+    this.onForgotten = onForgotten;
+  }
+
+  boolean isClaimed() {
+    return claim != null;
+  }
+
+  /** Whether the vnode that gave this history still knows the name as it was claimed. */
+  boolean isKnownIn(ProducerHistory history) {
+    return claim != null
+        && history.claim() != null
+        && history.claim().incarnation() == claim.incarnation();
+  }
+
+  void claim(Duration limit, Callback<Done> done) {
+    long first = storedBelow;
+    session.call(
+        new ClaimName(topic, rules.topic(), name, first, rules.maySkip()),
+        limit,
+        done.delegateFailure(
+            granted -> {
+              claim = granted;
+              reportedBelow = first;
+              confirmedNanos = session.loop().nanoTime();
+              done.ok(Done.DONE);
+            }));
+  }
+
+  void dropClaim() {
+    claim = null;
+  }
+
+  /** Call it before the record is routed. */
+  void add(PendingRecord record) {
+    long sinceConfirmed = session.loop().nanoTime() - confirmedNanos;
+    if (claim != null && sinceConfirmed > CLAIM_NANOS && open.isEmpty()) {
+      onForgotten.run();
+    } else if (sinceConfirmed > REPORT_NANOS && !reporting) {
+      sendReport();
+    }
+    open.add(record);
+  }
+
+  void acknowledged(PendingRecord record) {
+    record.stored = true;
+    while (!open.isEmpty() && open.getFirst().stored) {
+      storedBelow = open.removeFirst().sequence + 1;
+    }
+  }
+
+  void located(ProducerHistory history) {
+    if (history.lastSequence().size() > REPORT_AT_STEPS) {
+      report(Callback.ignore());
+    }
+  }
+
+  /** Succeeds once the vnode has recorded how far the records are acknowledged now. */
+  void report(Callback<Done> done) {
+    awaitingReport.add(done);
+    reportIfAwaited();
+  }
+
+  private void reportIfAwaited() {
+    if (reporting || awaitingReport.isEmpty()) {
+      return;
+    }
+    if (claim == null) {
+      takeWaiters().forEach(done -> done.refuse(ErrorCode.UNAVAILABLE, "The name is not claimed."));
+    } else if (reportedBelow == storedBelow) {
+      takeWaiters().forEach(done -> done.ok(Done.DONE));
+    } else {
+      sendReport();
+    }
+  }
+
+  private void sendReport() {
+    NameClaim reported = claim;
+    if (reported == null) {
+      return;
+    }
+    reporting = true;
+    long below = storedBelow;
+    List<Callback<Done>> waiters = takeWaiters();
+    session.call(
+        new MarkStored(topic, name, reported.incarnation(), below),
+        result -> {
+          reporting = false;
+          if (reported.equals(claim)) {
+            noteReport(below, result);
+          }
+          waiters.forEach(done -> done.complete(result));
+          reportIfAwaited();
+        });
+  }
+
+  private void noteReport(long below, Result<Done> result) {
+    if (!(result instanceof Result.Failed<Done>(var failure))) {
+      reportedBelow = below;
+      confirmedNanos = session.loop().nanoTime();
+    } else if (failure.code() == ErrorCode.CONFLICT) {
+      onForgotten.run();
+    }
+  }
+
+  private List<Callback<Done>> takeWaiters() {
+    List<Callback<Done>> waiters = List.copyOf(awaitingReport);
+    awaitingReport.clear();
+    return waiters;
+  }
+}

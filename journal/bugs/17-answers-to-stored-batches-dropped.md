@@ -1,0 +1,12 @@
+# 17. One topic's outage made librdkafka store its healthy topics' records up to four times
+
+**Showed:** with two of five brokers down for longer than `message.timeout.ms`, records of topics that stayed available were stored again in each new epoch.
+
+**Cause:** after a failed batch the connection closed without the responses of later requests, which had been stored. The producer numbered those records afresh.
+
+**Fix:** a connection answers every request that it has begun. An outage no longer closes it: the batches of a failing partition are refused at once, while the listener asks in the background whether it is back.
+No batch is begun while an earlier one is still waiting to begin.
+
+**Test:** `KafkaListenerIT.aBatchThatIsStoredIsAnsweredThoughAnEarlierOneFailed`, and `IdempotentProduceTest.noPartOfABatchIsStoredWhileOneOfItsRangesIsDown` for the refusal at once.
+
+**Cost:** none beyond [18](18-partial-batches-stored-again.md).

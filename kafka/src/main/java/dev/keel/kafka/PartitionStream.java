@@ -1,0 +1,157 @@
+package dev.keel.kafka;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.keel.client.ProducerOptions;
+import dev.keel.client.internal.produce.KeelProducer;
+import dev.keel.client.internal.produce.SequenceRules;
+import dev.keel.common.Done;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.apache.kafka.common.errors.UnknownProducerIdException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The batches of one idempotent producer for one partition, on one connection. They go through a
+ * named Keel producer with the same sequence numbers. Each is reported to the topic's vnode before
+ * it is acknowledged, so that any listener can refuse a batch that would leave a gap.
+ *
+ * <p>Once a record has timed out, a producer numbers all its unacknowledged records afresh, and any
+ * of those that were stored are stored again. So a batch is begun only if it is likely to succeed.
+ */
+final class PartitionStream {
+  /** {@code begun} completes, and never fails, once the batch has been sent or refused. */
+  record Progress(CompletableFuture<?> begun, CompletableFuture<Done> acknowledged) {}
+
+  private record Sent(CompletableFuture<?> stored) {}
+
+  /** Behind a batch that has taken longer than this, the next one waits. */
+  private static final long OVERDUE_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** Consecutive batches. After the first that fails, all the others do. */
+  private static final class Run {
+    final KeelProducer producer;
+    final Deque<Long> openSinceNanos = new ArrayDeque<>();
+    CompletableFuture<?> stored = completedFuture(Done.DONE);
+    long nextSequence;
+
+    Run(KeelProducer producer, long nextSequence) {
+      this.producer = producer;
+      this.nextSequence = nextSequence;
+    }
+
+    boolean isOverdue(long nowNanos) {
+      return !openSinceNanos.isEmpty() && nowNanos - openSinceNanos.getFirst() > OVERDUE_NANOS;
+    }
+  }
+
+  private final ConnectionContext context;
+  private final String topic;
+  private final String name;
+  private final WriterCheck writers;
+  private @Nullable Run run;
+
+  /** The lowest number that has failed since the last run began. The next must not skip it. */
+  private long firstFailed = Long.MAX_VALUE;
+
+  PartitionStream(ConnectionContext context, String topic, String name) {
+    this.context = context;
+    this.topic = topic;
+    this.name = name;
+    this.writers = new WriterCheck(context, topic);
+  }
+
+  /** Stores the batch, but does not begin before {@code turn} has completed. */
+  Progress store(DecodedBatch batch, CompletableFuture<?> turn) {
+    if (writers.isFailing(batch)) {
+      firstFailed = Math.min(firstFailed, batch.firstNumber());
+      return new Progress(
+          turn, CompletableFuture.failedFuture(WriterCheck.NO_WRITER.toException()));
+    }
+    Run current = runFor(batch);
+    CompletableFuture<?> earlier = current.stored;
+    CompletableFuture<Sent> begun =
+        turn.thenComposeAsync(ready -> awaitIfOverdue(current, earlier), context.thread())
+            .thenComposeAsync(ready -> writers.require(batch), context.thread())
+            .thenApplyAsync(ready -> new Sent(send(current, batch)), context.thread());
+    current.stored = CompletableFuture.allOf(earlier, begun.thenCompose(Sent::stored));
+    return new Progress(
+        begun.handle((sent, thrown) -> stopIfFailed(current, batch, thrown)),
+        current
+            .stored
+            .thenCompose(stored -> current.producer.report(topic))
+            .whenCompleteAsync(
+                (done, thrown) -> stopIfFailed(current, batch, thrown), context.thread()));
+  }
+
+  /** Records that were sent carry on, and no more are. */
+  void close() {
+    if (run != null) {
+      run.producer.close();
+      run = null;
+    }
+  }
+
+  private Run runFor(DecodedBatch batch) {
+    if ((long) batch.baseSequence() + batch.records().size() > Integer.MAX_VALUE) {
+      // Kafka's numbers would wrap to 0, and pass for duplicates. This error starts a new epoch.
+      throw new UnknownProducerIdException(
+          "The producer has used up this epoch's sequence numbers.");
+    }
+    long first = batch.firstNumber();
+    boolean beginsEpoch = batch.baseSequence() == 0;
+    Run current = run;
+    if (current == null
+        ? beginsEpoch || first <= firstFailed
+        : beginsEpoch && first > current.nextSequence) {
+      close();
+      firstFailed = Long.MAX_VALUE;
+      ProducerOptions options = ProduceResponder.OPTIONS.named(name, first);
+      current =
+          new Run(context.client().producer(options, new SequenceRules(beginsEpoch, null)), first);
+      run = current;
+    } else if (current == null || first != current.nextSequence) {
+      // The batches between may have gone through another listener. The producer must reconnect,
+      // and librdkafka would take OUT_OF_ORDER_SEQUENCE_NUMBER for fatal.
+      throw new NotLeaderOrFollowerException(
+          "Sequence number " + batch.baseSequence() + " does not follow the last batch.");
+    }
+    current.nextSequence += batch.records().size();
+    return current;
+  }
+
+  private CompletableFuture<Done> awaitIfOverdue(Run current, CompletableFuture<?> earlier) {
+    return earlier.isDone() || current.isOverdue(context.nanoTime().getAsLong())
+        ? earlier.thenApply(stored -> Done.DONE)
+        : completedFuture(Done.DONE);
+  }
+
+  private CompletableFuture<?> send(Run current, DecodedBatch batch) {
+    current.openSinceNanos.add(context.nanoTime().getAsLong());
+    return batch
+        .sendWith(current.producer, topic)
+        .whenCompleteAsync(
+            (stored, thrown) -> current.openSinceNanos.removeFirst(), context.thread());
+  }
+
+  private Done stopIfFailed(Run failed, DecodedBatch batch, @Nullable Throwable thrown) {
+    if (thrown != null) {
+      // This comes before the next batch's turn, which would otherwise take this one's numbers.
+      failed.producer.close();
+      context
+          .thread()
+          .execute(
+              () -> {
+                if (failed.equals(run)) {
+                  run = null;
+                  firstFailed = batch.firstNumber();
+                  writers.noteFailure(thrown);
+                }
+              });
+    }
+    return Done.DONE;
+  }
+}

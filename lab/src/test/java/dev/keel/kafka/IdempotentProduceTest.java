@@ -1,0 +1,162 @@
+package dev.keel.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.client.ProducerOptions;
+import dev.keel.client.Start;
+import dev.keel.common.Bytes;
+import dev.keel.common.TopicSettings;
+import dev.keel.gateway.http.MemoryBudget;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.runtime.access.Authenticator;
+import dev.keel.storage.StorageSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+
+/** One idempotent Kafka producer's batches, on connections to a simulated cluster. */
+class IdempotentProduceTest {
+  private static final String TOPIC = "arrivals";
+  private static final Address LISTENER = new Address("broker-0", 9092);
+
+  private final SimCluster cluster = new SimCluster(1, 5, StorageSettings.DEFAULT);
+
+  @Test
+  void aBatchIsRefusedUntilTheOneBeforeItIsStored() {
+    cluster.createTopic(TOPIC, TopicSettings.DEFAULT.withMinRanges(8));
+    assertThat(answer(connect(), 0, 0, "a", "b")).isEqualTo(Errors.NONE);
+
+    assertThat(answer(connect(), 0, 4, "c")).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(answer(connect(), 0, 2, "c", "d")).isEqualTo(Errors.NONE);
+    assertThat(answer(connect(), 0, 4, "c")).isEqualTo(Errors.NONE);
+
+    assertThat(stored()).containsExactlyInAnyOrder("a", "b", "c", "d", "c");
+  }
+
+  @Test
+  void aLateBatchOfAnEarlierEpochIsNeitherStoredNorAcknowledged() {
+    cluster.createTopic(TOPIC);
+    assertThat(answer(connect(), 0, 0, "a")).isEqualTo(Errors.NONE);
+    assertThat(answer(connect(), 1, 0, "b")).isEqualTo(Errors.NONE);
+
+    assertThat(answer(connect(), 0, 1, "c")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    assertThat(stored()).containsExactly("a", "b");
+  }
+
+  @Test
+  void allOfAProducersEpochsTakeOneName() {
+    cluster.createTopic(TOPIC);
+    for (int first = 1; first < 50_000; first += 1000) {
+      IntStream.range(first, Math.min(first + 1000, 50_000))
+          .mapToObj(i -> cluster.client().producer(ProducerOptions.DEFAULT.named("feed-" + i, 0)))
+          .map(producer -> producer.send(TOPIC, "k", ""))
+          .toList()
+          .forEach(cluster::await);
+    }
+    ProduceResponder connection = connect();
+
+    for (int epoch = 0; epoch < 3; epoch++) {
+      assertThat(answer(connection, epoch, 0, "a")).isEqualTo(Errors.NONE);
+    }
+  }
+
+  /** The producer gives up on its first record, and sends the others again in a new epoch. */
+  @Test
+  void noPartOfABatchIsStoredWhileOneOfItsRangesIsDown() {
+    List<Segment> ranges =
+        cluster.createTopic(TOPIC, TopicSettings.DEFAULT.withMinRanges(16)).ranges();
+    String[] keys = ranges.stream().map(range -> keyIn(range.keys())).toArray(String[]::new);
+    ProduceResponder connection = connect();
+    assertThat(answer(connection, 0, 0, keys)).isEqualTo(Errors.NONE);
+    List<SimBroker> down = twoThatSpareTheVnode(ranges);
+    down.forEach(broker -> broker.machine().kill());
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(answer(connection, 0, keys.length, keys)).isNotEqualTo(Errors.NONE);
+    assertThat(send(connection, 0, keys.length, keys)).as("a retry, which must not wait").isDone();
+    down.forEach(SimBroker::start);
+    cluster.awaitAnswer(() -> send(connection, 1, 0, keys), error -> error == Errors.NONE);
+
+    assertThat(stored()).hasSize(2 * keys.length);
+  }
+
+  private List<SimBroker> twoThatSpareTheVnode(List<Segment> ranges) {
+    ClusterMap map = cluster.await(cluster.admin().view()).map();
+    var vnode = map.replicasOf(map.ring().ownerOf(TOPIC));
+    return ranges.stream()
+        .map(range -> range.placement().followers())
+        .filter(followers -> !vnode.containsAll(followers))
+        .findFirst()
+        .orElseThrow()
+        .stream()
+        .map(cluster::withDisk)
+        .toList();
+  }
+
+  private ProduceResponder connect() {
+    var settings = new KafkaListenerSettings(LISTENER, LISTENER, List.of(LISTENER), Map.of());
+    return new ProduceResponder(
+        new ConnectionContext(
+            cluster.client(), Runnable::run, () -> cluster.world().now().toNanos()),
+        ClusterMap.DEFAULT_MAX_RECORD_BYTES,
+        new MetadataResponder(settings, cluster.client().admin()),
+        new MemoryBudget(1 << 20));
+  }
+
+  private Errors answer(ProduceResponder connection, int epoch, int sequence, String... keys) {
+    return cluster.await(send(connection, epoch, sequence, keys));
+  }
+
+  /** Each record's value is its key. */
+  private static CompletableFuture<Errors> send(
+      ProduceResponder connection, int epoch, int sequence, String... keys) {
+    SimpleRecord[] records =
+        Stream.of(keys)
+            .map(key -> new SimpleRecord(key.getBytes(UTF_8), key.getBytes(UTF_8)))
+            .toArray(SimpleRecord[]::new);
+    var batch =
+        new PartitionProduceData()
+            .setRecords(
+                MemoryRecords.withIdempotentRecords(
+                    Compression.NONE, 7, (short) epoch, sequence, records));
+    var request = new ProduceRequestData();
+    request.topicData().add(new TopicProduceData().setName(TOPIC).setPartitionData(List.of(batch)));
+    return connection
+        .produce(
+            request,
+            Authenticator.disabled().authenticate(null, "test"),
+            new KafkaExchange(new MemoryBudget(1 << 20)))
+        .thenApply(
+            response -> response.responses().iterator().next().partitionResponses().getFirst())
+        .thenApply(response -> Errors.forCode(response.errorCode()));
+  }
+
+  private List<String> stored() {
+    return cluster.readValues(TOPIC, Start.EARLIEST);
+  }
+
+  private static String keyIn(KeyRange range) {
+    return IntStream.range(0, Integer.MAX_VALUE)
+        .mapToObj(Integer::toString)
+        .filter(key -> range.contains(KeyRange.hash(Bytes.utf8(key))))
+        .findFirst()
+        .orElseThrow();
+  }
+}
