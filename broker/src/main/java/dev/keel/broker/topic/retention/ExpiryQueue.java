@@ -5,9 +5,9 @@ import dev.keel.broker.topic.state.SealedSegment;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.TopicSettings;
+import dev.keel.protocol.cluster.Departure;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.StepFunction;
-import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
@@ -80,18 +80,16 @@ final class ExpiryQueue {
         new Expiry(next, next.topic().settings(), next.expired().apply(TopicCommand.MAX_SEGMENTS));
     TopicId topic = expiry.topic().id();
     NavigableSet<Long> boundaries = new TreeSet<>(expiry.topic().boundaries());
-    Callback<StepFunction> searched =
-        Callback.of(
-            floor -> drop(expiry, floor, boundaries), failure -> failed(expiry, boundaries));
     new FloorSearch(
             context,
             boundaries,
             expiry.segments(),
+            this::isUnreadable,
             result -> {
-              if (result instanceof Result.Ok) {
+              if (result instanceof Result.Ok<StepFunction>(var floor)) {
                 failingSinceNanos.remove(topic);
+                drop(expiry, floor, boundaries);
               }
-              searched.complete(result);
               searching = false;
               starting.request();
             })
@@ -111,19 +109,22 @@ final class ExpiryQueue {
                     context.topics().replicaTasks().hasDeletions(disk, TopicCommand.MAX_SEGMENTS));
   }
 
-  /** A floor at the segments' ends may expire a cursor needlessly, but never hides a gap. */
-  private void failed(Expiry expiry, Set<Long> boundaries) {
+  /** A replica that is only away may yet say which keys had records, and is waited for. */
+  private boolean isUnreadable(SealedSegment segment) {
     long now = context.loop().nanoTime();
-    failingSinceNanos.keySet().removeIf(topic -> context.topics().find(topic) == null);
-    if (now - failingSinceNanos.computeIfAbsent(expiry.topic().id(), topic -> now)
-        >= SEARCH_TIMEOUT_NANOS) {
-      drop(
-          expiry,
-          expiry.segments().stream()
-              .map(gone -> StepFunction.over(gone.segment().keys(), gone.end()))
-              .reduce(StepFunction.NONE, StepFunction::max),
-          boundaries);
+    TopicId topic = segment.id().topic();
+    failingSinceNanos.keySet().removeIf(each -> context.topics().find(each) == null);
+    if (segment.replicas().stream().anyMatch(this::isAway)) {
+      failingSinceNanos.remove(topic);
+      return false;
     }
+    return now - failingSinceNanos.computeIfAbsent(topic, unused -> now) >= SEARCH_TIMEOUT_NANOS;
+  }
+
+  private boolean isAway(DiskId disk) {
+    return !context.isUsable(disk)
+        && context.map().broker(disk).isPresent()
+        && context.map().departures().get(disk) != Departure.REMOVE;
   }
 
   private void drop(Expiry expiry, StepFunction floor, Set<Long> boundaries) {

@@ -17,6 +17,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Finds, for each slice of a topic's keys, the position after its last record in some segments.
@@ -32,17 +33,21 @@ final class FloorSearch {
   private final TopicContext context;
   private final NavigableSet<Long> boundaries;
   private final Deque<SealedSegment> newestLast;
+  private final Predicate<SealedSegment> giveUp;
   private final Callback<StepFunction> done;
   private StepFunction floor = StepFunction.NONE;
 
+  /** {@code giveUp} is asked of each segment that no replica reads, and may end the search. */
   FloorSearch(
       TopicContext context,
       NavigableSet<Long> boundaries,
       List<SealedSegment> segments,
+      Predicate<SealedSegment> giveUp,
       Callback<StepFunction> done) {
     this.context = context;
     this.boundaries = boundaries;
     this.newestLast = new ArrayDeque<>(segments);
+    this.giveUp = giveUp;
     this.done = done;
   }
 
@@ -75,13 +80,22 @@ final class FloorSearch {
             .sorted(Comparator.comparing(disk -> !context.isUsable(disk)))
             .toList(),
         (replica, answered) -> context.replicas().call(replica, request, answered),
-        done.delegateFailure(
+        Callback.of(
             found -> {
               floor = floor.max(found.ends());
               if (from == segment.start() || isFoundFor(segment.keys())) {
                 start();
               } else {
                 scanBackFrom(sealed, from);
+              }
+            },
+            failure -> {
+              if (giveUp.test(sealed)) {
+                // Nobody can say whose records those were, and a gap must never be hidden.
+                floor = floor.max(StepFunction.over(segment.keys(), until));
+                start();
+              } else {
+                done.fail(failure);
               }
             }));
   }

@@ -12,6 +12,7 @@ import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
@@ -74,12 +75,17 @@ class CursorExpiryTest {
   @Test
   void aSegmentThatNoReplicaCanReadIsDroppedAfterAMinute() {
     SimCluster large = new SimCluster(6, 9, StorageSettings.DEFAULT);
+    List<DiskId> root = large.await(large.admin().view()).map().replicasOf(VnodeId.ROOT);
     String topic =
         IntStream.range(0, 100)
             .mapToObj(i -> large.createTopic("topic-" + i).name().value())
             .filter(
                 name ->
                     Collections.disjoint(segmentReplicas(large, name), vnodeReplicas(large, name)))
+            .filter(
+                name ->
+                    segmentReplicas(large, name).stream().filter(root::contains).count() * 2
+                        < root.size())
             .findFirst()
             .orElseThrow();
     List<SimBroker> holders = segmentReplicas(large, topic).stream().map(large::withDisk).toList();
@@ -89,6 +95,8 @@ class CursorExpiryTest {
         large.admin().alterTopic(topic, old -> old.withRetention(5000, TopicSettings.UNLIMITED)));
 
     holders.forEach(holder -> holder.machine().kill());
+    large.runFor(Duration.ofMinutes(2));
+    holders.forEach(holder -> large.await(large.admin().drains().remove(holder.toString())));
 
     large.runFor(Duration.ofSeconds(50));
     assertThat(large.describe(topic).sealedSegments()).isOne();
