@@ -205,6 +205,7 @@ final class DataPlane implements RpcHandler {
           case FillCopy fill -> fill.segment().id();
           case DataRequest.ReplicaTask task -> task.id();
           case Seek seek -> seek.segment();
+          case DataRequest.GetCopyEnd get -> get.segment();
           default -> null;
         };
     if (segment == null) {
@@ -245,6 +246,8 @@ final class DataPlane implements RpcHandler {
       case DropPermits drop -> subscriptions.dropPermits(drop.groups(), drop.replyTo(done));
       case DataRequest.CheckWatermarks check -> checkWatermarks(check, check.replyTo(done));
       case DataRequest.SeekEach seeks -> replicaHandler.seekEach(seeks, seeks.replyTo(done));
+      case DataRequest.GetCopyEnd get ->
+          get.replyTo(done).ok(new DataRequest.GetCopyEnd.End(store.end(get.segment())));
       case Seek seek -> replicaHandler.seek(seek, seek.replyTo(done));
       case DataRequest.FindLastRecords find -> LastRecordScan.run(store, find, find.replyTo(done));
       case DataRequest.ReadClock read ->

@@ -72,7 +72,8 @@ public final class VesselFeeds {
   private static boolean isAllBilled(KeelClient keel) {
     return keel.admin()
         .describeGroup("billing")
-        .handle((group, failure) -> failure == null && group.lagRecords() == 0)
+        .handle(
+            (group, failure) -> failure == null && group.lagRecords() == 0 && !group.lagEstimated())
         .join();
   }
 

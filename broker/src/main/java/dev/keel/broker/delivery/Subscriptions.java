@@ -66,6 +66,8 @@ public final class Subscriptions {
           "The broker, or this connection, has too many streams.");
     } else if (active && tail == null) {
       refuse(caller, request, ErrorCode.MOVED, "This broker is not writing that segment.");
+    } else if (tail != null && request.from().highest() > tail.committed()) {
+      caller.tell(new Notice.End(request.stream(), DecodedCursor.BEYOND_END));
     } else {
       streams.add(
           new Subscription(context.store(), streamPermitOf(request), streams, request, tail));

@@ -6,14 +6,12 @@ import dev.keel.broker.group.state.GroupStateMachine;
 import dev.keel.broker.group.state.SubscribedTopic;
 import dev.keel.broker.limits.RequestWaits;
 import dev.keel.common.Done;
-import dev.keel.common.ErrorCode;
 import dev.keel.common.Outcome;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.OwnedKeys;
-import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Gather;
@@ -108,7 +106,9 @@ final class TopicLayoutTracker {
           RequestWaits.TOPIC_LAYOUT,
           done.delegateFailure(
               resolvedStart ->
-                  done.complete(startAt(resolvedStart.layout(), resolvedStart.positions()))));
+                  done.ok(
+                      new GroupChange.Admit.Subscription(
+                          resolvedStart.layout(), resolvedStart.positions()))));
     }
   }
 
@@ -117,16 +117,8 @@ final class TopicLayoutTracker {
     router.call(
         new CheckAcknowledged(layout.topic(), layout.id(), positions),
         RequestWaits.TOPIC_LAYOUT,
-        done.delegateFailure(checked -> done.complete(startAt(layout, positions))));
-  }
-
-  private static Result<GroupChange.Admit.Subscription> startAt(
-      TopicLayout layout, StepFunction positions) {
-    return new KeySet(positions).equals(KeySet.ALL)
-        ? Result.ok(new GroupChange.Admit.Subscription(layout, positions))
-        : Result.refused(
-            ErrorCode.INVALID_CURSOR,
-            "That cursor covers only one member's keys: start from the group's committed cursor.");
+        done.delegateFailure(
+            checked -> done.ok(new GroupChange.Admit.Subscription(layout, positions))));
   }
 
   private void fetchLayout(Group group, TopicName topic, boolean lagging, Callback<Done> done) {

@@ -138,6 +138,7 @@ public final class GroupLagSampler {
         case Result.Failed<Lag>(var failure) -> known &= !failure.isTransient();
       }
     }
+    known &= !total.estimated();
     if (!results.isEmpty() && (known || total.records() > 0)) {
       samples.put(group, new Sample(total, loop.nanoTime()));
     }

@@ -99,7 +99,11 @@ final class SegmentWriter implements SegmentTail {
 
   Result<AcknowledgedEnd> reopen(TopicSettings current) {
     settings = current;
-    return stopping ? Result.failed(NOT_WRITER) : Result.ok(new AcknowledgedEnd(committed));
+    long nowMillis = Math.max(lastTimestampMillis, owner.clock().nowMillis());
+    long laterFromMillis = committed < end ? unannounced.getFirst().timestampMillis() : nowMillis;
+    return stopping
+        ? Result.failed(NOT_WRITER)
+        : Result.ok(new AcknowledgedEnd(committed, nowMillis, laterFromMillis));
   }
 
   void produce(Produce request, Callback<Produce.Appended> done) {

@@ -200,7 +200,8 @@ final class StatusReports {
                 "Lag",
                 ResultPrinter.count(lag.records(), "record")
                     + ", "
-                    + HumanUnit.MILLIS.format(lag.millis()))
+                    + HumanUnit.MILLIS.format(lag.millis())
+                    + (lag.estimated() ? " (estimated: a range is offline)" : ""))
             .row("Committed", status.committed());
     TextTable members = new TextTable().row("MEMBER", "TOPIC", "KEYS", "HANDING OVER");
     for (Member member : group.members()) {

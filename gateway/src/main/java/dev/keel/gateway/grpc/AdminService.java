@@ -112,6 +112,7 @@ record AdminService(ClusterAdmin admin) {
         .setCursor(group.cursor())
         .setLagRecords(status.lag().records())
         .setLagMs(status.lag().millis())
+        .setLagEstimated(status.lag().estimated())
         .build();
   }
 

@@ -34,9 +34,9 @@ public record GroupJson(
   }
 
   /** How many records lie ahead of the committed cursor, and the age of the oldest. */
-  public record LagJson(long records, double seconds) {
+  public record LagJson(long records, double seconds, boolean estimated) {
     static LagJson of(Lag lag) {
-      return new LagJson(lag.records(), lag.millis() / 1000.0);
+      return new LagJson(lag.records(), lag.millis() / 1000.0, lag.estimated());
     }
   }
 

@@ -655,10 +655,11 @@ components:
         revoking: {$ref: "#/components/schemas/Revoking"}
     Lag:
       type: object
-      required: [records, seconds]
+      required: [records, seconds, estimated]
       properties:
         records: {$ref: "#/components/schemas/Count", description: How many lie ahead of the committed cursor.}
         seconds: {type: number, description: The age of the oldest.}
+        estimated: {type: boolean, description: "A range is offline, and may have records that were not counted."}
     Cluster:
       type: object
       required: [id, serving, maxRecordBytes, featureLevel, underReplicated, offlineTopics, orphanedRecords, orphanedTails, brokers, vnodes, problems]

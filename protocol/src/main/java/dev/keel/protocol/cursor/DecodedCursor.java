@@ -14,6 +14,7 @@ import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
@@ -37,6 +38,11 @@ public record DecodedCursor(
     Map<TopicId, StepFunction> positions, DecodedCursor.@Nullable Issuer issuer) implements Cursor {
   /** In one topic. Reading leaves about a step for each range, so only a forgery has more. */
   public static final int MAX_STEPS = 16 * TopicSettings.MAX_RANGES;
+
+  public static final Failure BEYOND_END =
+      Failure.refused(
+          ErrorCode.INVALID_CURSOR,
+          "The cursor lies beyond the topic's last record: pass one exactly as Keel gave it.");
 
   private static final byte VERSION = 1;
   private static final Codec<DecodedCursor> CODEC = Codec.of(DecodedCursor.class);
@@ -102,10 +108,17 @@ public record DecodedCursor(
             "The cursor divides the keys too finely: pass one exactly as Keel gave it.");
   }
 
-  /** The cursor's positions in a topic, or a refusal if it has none. */
+  /** The positions from which to start a topic, or a refusal unless it has one for every key. */
   public Result<StepFunction> in(TopicName topic, TopicId id) {
     StepFunction found = positions.get(id);
-    return found != null ? bounded(found) : Result.failed(foreignTo(topic));
+    if (found == null) {
+      return Result.failed(foreignTo(topic));
+    }
+    return new KeySet(found).equals(KeySet.ALL)
+        ? bounded(found)
+        : Result.refused(
+            ErrorCode.INVALID_CURSOR,
+            "That cursor covers only one member's keys: start from the group's committed cursor.");
   }
 
   /** Which member of {@code group} was given this cursor and when, or a refusal. */

@@ -210,6 +210,12 @@ public sealed interface DataRequest<R> extends Request<R> {
     public record Ends(Map<SegmentId, Long> bySegment) {}
   }
 
+  /** Asks where a replica's copy ends, acknowledged or not. */
+  @Tag(160)
+  record GetCopyEnd(SegmentId segment) implements DataRequest<GetCopyEnd.End>, BetweenBrokers {
+    public record End(long position) {}
+  }
+
   /** Asks which of a replica's copies have been flushed up to these sealed ends. */
   @Tag(137)
   record ConfirmCopies(Map<SegmentId, Long> ends)

@@ -156,7 +156,12 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   record Resolve(TopicName topic, StartPosition start) implements TopicRequest<ResolvedStart> {}
 
   @Tag(212)
-  record MeasureLag(TopicName topic, TopicId id, StepFunction from) implements TopicRequest<Lag> {}
+  record MeasureLag(TopicName topic, TopicId id, StepFunction from) implements TopicRequest<Lag> {
+    /** A group reads a topic that has been made again from its beginning. */
+    public StepFunction fromIn(TopicId current) {
+      return current.equals(id) ? from : StepFunction.ZERO;
+    }
+  }
 
   /** Counts the records of the last {@code windowMillis}, by segment and time. */
   @Tag(250)

@@ -292,12 +292,11 @@ public final class TopicLeader {
       case MeasureLag lag ->
           withTopic(
               lag.topic(),
-              lag.id(),
               done,
               topic ->
                   done.<StepFunction>delegateFailure(
                           from -> positionResolver.lag(topic, from, lag.replyTo(done)))
-                      .complete(DecodedCursor.bounded(lag.from())));
+                      .complete(DecodedCursor.bounded(lag.fromIn(topic.id()))));
       case TopicRequest.MeasureActivity measure ->
           withTopic(
               measure.topic(),

@@ -19,18 +19,23 @@ import dev.keel.protocol.topic.ResolvedStart;
 import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.topic.TopicLayout;
 import dev.keel.protocol.wire.DataRequest;
+import dev.keel.protocol.wire.DataRequest.GetCopyEnd;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.protocol.wire.DataRequest.Seek;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 
 /** Resolves a reader's start to positions, and measures a cursor's lag, by asking the replicas. */
 public final class PositionResolver {
-  private static final Failure BEYOND_END =
+  /** A caller's "now" may be a little ahead of the writers', so it is made to wait for them. */
+  private static final long MAX_WAIT_MILLIS = 2_000;
+
+  private static final Failure NOT_YET =
+      Failure.refused(ErrorCode.UNAVAILABLE, "The topic has not quite reached that time.");
+  private static final Failure FUTURE_TIME =
       Failure.refused(
-          ErrorCode.INVALID_CURSOR,
-          "The cursor lies beyond the topic's last record: pass one exactly as Keel gave it.");
+          ErrorCode.BAD_REQUEST,
+          "That time has not come yet, by the brokers' clocks: start from it once it has.");
 
   private final TopicContext context;
   private final SegmentOpener opener;
@@ -48,7 +53,7 @@ public final class PositionResolver {
         done.delegateFailure(positions -> done.ok(new ResolvedStart(layout, positions)));
     switch (start) {
       case StartPosition.Earliest earliest -> found.ok(topic.floor());
-      case StartPosition.Latest latest -> acknowledgedEnds(topic, found);
+      case StartPosition.Latest latest -> acknowledgedEnds(topic, Long.MIN_VALUE, found);
       case StartPosition.At(long time) -> positionsAtTimestamp(topic, time, found);
       case StartPosition.From(DecodedCursor cursor) ->
           found.complete(cursor.in(topic.name(), topic.id()));
@@ -76,72 +81,107 @@ public final class PositionResolver {
                         checked.complete(
                             highest <= progress.end()
                                 ? Result.ok(Done.DONE)
-                                : Result.failed(BEYOND_END))));
+                                : Result.failed(DecodedCursor.BEYOND_END))));
           }
         },
         done.delegateFailure(ranges -> done.ok(Done.DONE)));
   }
 
-  /** An offline range's active segment cannot be measured, and counts as empty. */
+  /** An offline range has no writer, so its lag is estimated from the copy that survives. */
   public void lag(Topic topic, StepFunction cursor, Callback<Lag> done) {
-    acknowledgedEnds(
+    boolean estimated = topic.hasOfflineRange(context.map());
+    ends(
         topic,
-        range -> range.isOffline(context.map()),
-        done.delegateFailure(
-            tail -> {
-              StepFunction from = cursor.raisedTo(topic.floor());
-              double records = topic.sealedSegments().recordsAhead(from);
+        (range, found) -> {
+          if (range.isOffline(context.map())) {
+            survivingEnd(range, found);
+          } else {
+            acknowledgedEnd(topic, range, Long.MIN_VALUE, found);
+          }
+        },
+        done.delegateFailure(tail -> lag(topic, cursor, tail, estimated, done)));
+  }
 
-              for (ActiveRange range : topic.ranges()) {
-                records += range.segment().recordsAhead(from, tail.at(range.keys().from()));
-              }
-              long count = (long) Math.ceil(records);
-              long now = context.loop().wallMillis();
-              forEachLocation(
-                  topic,
-                  from,
-                  (location, timestampFound) ->
-                      firstTimestamp(
-                          location,
-                          from,
-                          location.isActive() ? tail.at(location.range().from()) : location.end(),
-                          now,
-                          timestampFound),
-                  done.<List<Long>>delegateFailure(
-                      timestamps ->
-                          done.ok(
-                              new Lag(
-                                  count,
-                                  Math.max(
-                                      0,
-                                      now - timestamps.stream().min(Long::compare).orElse(now))))));
+  private void lag(
+      Topic topic, StepFunction cursor, StepFunction tail, boolean estimated, Callback<Lag> done) {
+    StepFunction from = cursor.raisedTo(topic.floor());
+    double records = topic.sealedSegments().recordsAhead(from);
+    for (ActiveRange range : topic.ranges()) {
+      records += range.segment().recordsAhead(from, tail.at(range.keys().from()));
+    }
+    long count = (long) Math.ceil(records);
+    long now = context.loop().wallMillis();
+    forEachLocation(
+        topic,
+        from,
+        (location, found) ->
+            firstTimestamp(
+                atSurvivorsIfOffline(topic, location),
+                from,
+                location.isActive() ? tail.at(location.range().from()) : location.end(),
+                now,
+                found),
+        done.<List<Long>>delegateFailure(
+            timestamps -> {
+              long oldest = timestamps.stream().min(Long::compare).orElse(now);
+              done.ok(new Lag(count, Math.max(0, now - oldest), estimated));
             }));
+  }
+
+  private void survivingEnd(ActiveRange range, Callback<Long> done) {
+    long start = range.segment().start();
+    Gather.<DiskId, GetCopyEnd.End>each(
+        range.survivors(context.map()),
+        (survivor, found) -> context.replicas().call(survivor, new GetCopyEnd(range.id()), found),
+        results ->
+            done.ok(
+                Gather.values(results).stream()
+                    .map(GetCopyEnd.End::position)
+                    .reduce(start, Math::max)));
+  }
+
+  private SegmentLocation atSurvivorsIfOffline(Topic topic, SegmentLocation location) {
+    ActiveRange range = topic.rangeAt(location.range().from());
+    return location.isActive() && range.isOffline(context.map())
+        ? SegmentLocation.of(
+            range.segment(), location.end(), location.keys(), range.survivors(context.map()))
+        : location;
   }
 
   /**
    * The positions after every record acknowledged before this call. Such a record lies before its
    * range's active segment, or that segment's writer acknowledged it and knows so.
+   *
+   * @param time it fails if a record beyond those positions may yet be stamped before this
    */
-  private void acknowledgedEnds(Topic topic, Callback<StepFunction> done) {
-    acknowledgedEnds(topic, range -> false, done);
+  private void acknowledgedEnds(Topic topic, long time, Callback<StepFunction> done) {
+    ends(topic, (range, found) -> acknowledgedEnd(topic, range, time, found), done);
   }
 
-  private void acknowledgedEnds(
-      Topic topic, Predicate<ActiveRange> takenAsEmpty, Callback<StepFunction> done) {
+  private void acknowledgedEnd(Topic topic, ActiveRange range, long time, Callback<Long> done) {
+    opener.progress(
+        topic,
+        range,
+        done.delegateFailure(
+            progress -> {
+              // The writer's clock may be the wrong one, and then this request has it corrected.
+              long now = Math.max(progress.nowMillis(), context.loop().wallMillis());
+              if (time <= progress.laterFromMillis()) {
+                done.ok(progress.end());
+              } else {
+                done.fail(time <= now + MAX_WAIT_MILLIS ? NOT_YET : FUTURE_TIME);
+              }
+            }));
+  }
+
+  private static void ends(
+      Topic topic, BiConsumer<ActiveRange, Callback<Long>> endOf, Callback<StepFunction> done) {
     Gather.<ActiveRange, StepFunction>all(
         List.copyOf(topic.ranges()),
-        (range, found) -> {
-          if (takenAsEmpty.test(range)) {
-            found.ok(StepFunction.over(range.keys(), range.segment().start()));
-          } else {
-            opener.progress(
-                topic,
+        (range, found) ->
+            endOf.accept(
                 range,
-                result ->
-                    found.complete(
-                        result.map(progress -> StepFunction.over(range.keys(), progress.end()))));
-          }
-        },
+                found.delegateFailure(end -> found.ok(StepFunction.over(range.keys(), end)))),
         done.delegateFailure(parts -> done.ok(join(parts))));
   }
 
@@ -149,6 +189,7 @@ public final class PositionResolver {
   private void positionsAtTimestamp(Topic topic, long time, Callback<StepFunction> done) {
     acknowledgedEnds(
         topic,
+        time,
         done.delegateFailure(
             tail -> {
               StepFunction from = topic.floor().max(topic.sealedSegments().endsBefore(time));

@@ -112,6 +112,7 @@ public final class KeelAdmin implements Admin {
         group.description().members().size(),
         group.committed(),
         group.lag().records(),
-        group.lag().millis());
+        group.lag().millis(),
+        group.lag().estimated());
   }
 }

@@ -2,6 +2,7 @@ package dev.keel.lab.cluster.scenario.reading;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.Start;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.lab.cluster.harness.SimBroker;
@@ -113,6 +114,18 @@ class HugeCursorTest {
   }
 
   @Test
+  void aReaderIsToldOfACursorBeyondTheLastRecord() {
+    TopicId topic = cluster.createTopic("arrivals").id();
+    cluster.publish("arrivals", "a1");
+    Start start = Start.from(new DecodedCursor(Map.of(topic, StepFunction.flat(2)), null));
+
+    var reader = cluster.await(cluster.client().read("arrivals", start));
+
+    assertThat(cluster.awaitFailure(reader.poll(10, Duration.ofSeconds(1))).code())
+        .isEqualTo(ErrorCode.INVALID_CURSOR);
+  }
+
+  @Test
   void largeClaimsDoNotKeepAnotherMembersBatchFromBeingConfirmed() {
     TopicDescription topic = cluster.createTopic("arrivals");
     Segment segment = topic.ranges().getFirst();
@@ -138,7 +151,7 @@ class HugeCursorTest {
   void aConnectionsStreamsAreBoundedByTheSizeOfTheirCursors() {
     Segment segment = cluster.createTopic("arrivals").ranges().getFirst();
     cluster.publish("arrivals", "a1");
-    StepFunction ragged = comb(MOST_STEPS, 0, FAR);
+    StepFunction ragged = comb(MOST_STEPS, 0, 1);
     for (int i = 0; i < 64; i++) {
       var unused = probe.follow(segment, ragged, null);
     }

@@ -162,7 +162,13 @@ class RetentionTest {
     cluster.publish("arrivals", "a4");
 
     assertThat(cluster.readValues("arrivals", new Start.At(0))).hasSize(13);
-    assertThat(cluster.readValues("arrivals", new Start.At(Long.MAX_VALUE))).isEmpty();
+    assertThat(cluster.readValues("arrivals", new Start.At(cluster.world().wallMillis() + 1)))
+        .isEmpty();
+    assertThat(
+            cluster
+                .awaitFailure(cluster.client().read("arrivals", new Start.At(Long.MAX_VALUE)))
+                .code())
+        .isEqualTo(ErrorCode.BAD_REQUEST);
     assertThat(valuesOf(cluster.await(join(between).poll(10, A_WHILE)).records()))
         .containsExactlyInAnyOrder("a3", "b3", "c3", "d3", "a4");
   }

@@ -21,6 +21,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.Lag;
 import dev.keel.protocol.topic.OfflineRange;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.Revival;
@@ -118,7 +119,9 @@ class OfflineRangeTest {
     holdAPermitAndLeave();
     lose(doomed);
 
-    assertThat(cluster.await(admin.describeGroup(GROUP)).lag().records()).isEqualTo(1);
+    Lag lag = cluster.await(admin.describeGroup(GROUP)).lag();
+    assertThat(lag.records()).isEqualTo(2);
+    assertThat(lag.estimated()).isTrue();
     cluster.await(admin.deleteGroup(GROUP));
     cluster.await(admin.deleteTopic(topic));
 
