@@ -62,6 +62,9 @@ import org.jspecify.annotations.Nullable;
 final class ControlPlane implements RpcHandler {
   private static final int MAX_REQUESTS_PER_TURN = 256;
 
+  /** A request about more of a topic's ranges than this counts as several. */
+  private static final int RANGES_PER_REQUEST = 8;
+
   private final Loop loop;
   private final DiskId self;
   private final BrokerMetrics metrics;
@@ -196,7 +199,12 @@ final class ControlPlane implements RpcHandler {
     if (request instanceof VnodeRequest && !(request instanceof BetweenBrokers)) {
       FairQueue fairQueue = request instanceof GroupRequest ? groupRequests : topicRequests;
       Callback<?> timed = timed(request, done);
-      fairQueue.submit(caller, 1, timed, () -> handle(request, reply, timed));
+      int ranges = request instanceof TopicRequest<?> aboutTopic ? vnodes.rangesOf(aboutTopic) : 1;
+      fairQueue.submit(
+          caller,
+          Math.ceilDiv(ranges, RANGES_PER_REQUEST),
+          timed,
+          () -> handle(request, reply, timed));
     } else {
       handle(request, reply, done);
     }

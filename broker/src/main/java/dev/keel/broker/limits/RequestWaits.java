@@ -19,6 +19,9 @@ public final class RequestWaits {
   /** How often a request waits for a leader before it is redirected. */
   public static final int MAX_LEADER_WAITS = 3;
 
+  /** For earlier requests that ask every writer of the same topic. */
+  public static final Duration FAN_OUT_QUEUE = Duration.ofSeconds(1);
+
   /** For a segment to be sealed. */
   public static final Duration SEAL = Duration.ofSeconds(1);
 
@@ -39,13 +42,13 @@ public final class RequestWaits {
 
   static {
     Duration untilLeader = CONTROL_QUEUE.plus(LEADER.multipliedBy(MAX_LEADER_WAITS));
-    checkWithin(RequestTimeouts.CLIENT_REQUEST, untilLeader.plus(SEAL));
+    checkWithin(RequestTimeouts.CLIENT_REQUEST, untilLeader.plus(FAN_OUT_QUEUE).plus(SEAL));
     checkWithin(RequestTimeouts.CLIENT_REQUEST, untilLeader.plus(PERMIT_REVOCATION));
     checkWithin(RequestTimeouts.CLIENT_REQUEST, untilLeader.plus(TOPIC_LAYOUT));
     checkWithin(RequestTimeouts.CLIENT_REQUEST, DATA_QUEUE.plus(APPEND_QUEUE));
     checkWithin(RequestTimeouts.CALL, DATA_QUEUE.plus(REPAIR_READ_QUEUE));
     checkWithin(PERMIT_REVOCATION, untilLeader);
-    checkWithin(TOPIC_LAYOUT, untilLeader);
+    checkWithin(TOPIC_LAYOUT, untilLeader.plus(FAN_OUT_QUEUE));
   }
 
   private RequestWaits() {}

@@ -29,6 +29,7 @@ import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request.FindLeader;
 import dev.keel.protocol.wire.Request.Heartbeat;
+import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.runtime.Deferred;
 import java.time.Duration;
@@ -157,6 +158,12 @@ public final class VnodeHost {
     } else {
       done.fail(Failure.notLeader(null));
     }
+  }
+
+  /** About how many ranges the request will look at, or one if this broker will not serve it. */
+  public int rangesOf(TopicRequest<?> request) {
+    VnodeLeader here = led.isEmpty() ? null : led.get(request.vnodeIn(context.router().ring()));
+    return here == null ? 1 : here.rangesOf(request);
   }
 
   public void handle(VnodeRequest<?> request, Consumer<Notice> reply, Callback<?> done) {

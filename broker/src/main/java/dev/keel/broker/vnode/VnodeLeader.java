@@ -7,7 +7,9 @@ import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.raft.api.Leadership;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.leader.TopicLeader;
+import dev.keel.broker.topic.locate.FanOut;
 import dev.keel.broker.topic.repair.ReplicationStatus;
+import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicStateMachine;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
@@ -147,6 +149,12 @@ final class VnodeLeader {
     resigned = true;
     topicLeader.resign();
     coordinator.resign(raft.likelyLeaderOf(self.vnode()));
+  }
+
+  int rangesOf(TopicRequest<?> request) {
+    return topics.find(request.topic()) instanceof Result.Ok<Topic>(var topic)
+        ? FanOut.rangesOf(request, topic)
+        : 1;
   }
 
   void handle(VnodeRequest<?> request, Consumer<Notice> reply, Callback<?> done) {

@@ -3,6 +3,7 @@ package dev.keel.broker.topic.leader;
 import dev.keel.broker.monitoring.SealReason;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.locate.ActivityQuery;
+import dev.keel.broker.topic.locate.FanOutLimiter;
 import dev.keel.broker.topic.locate.PositionResolver;
 import dev.keel.broker.topic.locate.SegmentLocator;
 import dev.keel.broker.topic.locate.SegmentOpener;
@@ -98,6 +99,7 @@ public final class TopicLeader {
   private final WriterFailover writerFailover;
   private final SegmentLocator locator;
   private final PositionResolver positionResolver;
+  private final FanOutLimiter fanOut;
   private final AutoSplitMerge autoSplitMerge;
   private final RetentionEnforcer retention;
   private final ProducerExpiry producerExpiry;
@@ -119,6 +121,7 @@ public final class TopicLeader {
   public TopicLeader(TopicContext context) {
     Set<SegmentId> open = new HashSet<>();
     this.context = context;
+    this.fanOut = new FanOutLimiter(context);
     this.placer = new SegmentPlacer(context);
     this.taskRunner = new ReplicaTaskRunner(context, this::onReplicaTaskDone);
     this.census = new ReplicaCensus(context.loop(), context.topics());
@@ -181,7 +184,11 @@ public final class TopicLeader {
       // A failover only proposes, so it needs no ReadIndex round.
       locator.suspectsOf(locate).forEach(writerFailover::onWriterSuspected);
     }
-    context.leadership().readIndex(done.delegateFailure(term -> serve(request, done)));
+    fanOut.admit(
+        request,
+        done,
+        ended ->
+            context.leadership().readIndex(ended.delegateFailure(term -> serve(request, ended))));
   }
 
   public void findNeededCopies(FindNeededCopies request, Callback<FindNeededCopies.Needed> done) {

@@ -1,0 +1,44 @@
+package dev.keel.broker.topic.locate;
+
+import dev.keel.broker.topic.state.Topic;
+import dev.keel.protocol.cursor.StartPosition;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.wire.TopicRequest;
+
+/** How much work a request causes for each range of its topic. */
+public final class FanOut {
+  private FanOut() {}
+
+  /** About how many ranges the request looks at. It takes no time for each. */
+  public static int rangesOf(TopicRequest<?> request, Topic topic) {
+    int all = topic.ranges().size();
+    return switch (request) {
+      case TopicRequest.Locate locate -> shareOf(all, locate.from());
+      case TopicRequest.CheckAcknowledged check -> shareOf(all, check.positions());
+      case TopicRequest.DescribeTopic describe -> all;
+      default -> callsWriters(request) ? all : 1;
+    };
+  }
+
+  /** Whether it makes a call of its own for each of those ranges. */
+  static boolean callsWriters(TopicRequest<?> request) {
+    return switch (request) {
+      case TopicRequest.MeasureActivity measure -> true;
+      case TopicRequest.MeasureLag measure -> true;
+      case TopicRequest.CheckAcknowledged check -> true;
+      case TopicRequest.Resolve resolve ->
+          resolve.start() instanceof StartPosition.Latest
+              || resolve.start() instanceof StartPosition.At;
+      default -> false;
+    };
+  }
+
+  private static int shareOf(int ranges, StepFunction positions) {
+    if (positions.size() >= ranges) {
+      return ranges;
+    }
+    long byWidth = (long) Math.ceil(ranges * new KeySet(positions).share());
+    return Math.clamp(byWidth, positions.size(), ranges);
+  }
+}
