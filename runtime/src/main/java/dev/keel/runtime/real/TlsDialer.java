@@ -1,6 +1,8 @@
 package dev.keel.runtime.real;
 
 import dev.keel.protocol.cluster.Address;
+import dev.keel.runtime.real.tls.BrokerCertificates;
+import dev.keel.runtime.real.tls.BrokerTls;
 import dev.keel.runtime.real.tls.TlsContext;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -10,6 +12,7 @@ import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import java.time.Duration;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,14 +58,23 @@ final class TlsDialer {
         .handshakeFuture()
         .addListener(
             handshake -> {
-              if (handshake.isSuccess()) {
+              Throwable fault = handshake.isSuccess() ? faultOfPeer(handler) : handshake.cause();
+              if (fault == null) {
                 socket.deregister().addListener(left -> move(socket, closer, owner, done));
               } else {
-                explain(peer, handshake.cause());
+                explain(peer, fault);
                 socket.close();
                 done.accept(false);
               }
             });
+  }
+
+  /** A broker sends Raft and records only to a broker, and not to any service of its CA. */
+  private @Nullable SSLException faultOfPeer(SslHandler handler) {
+    return tls instanceof BrokerTls
+            && !BrokerCertificates.isPeerABroker(handler.engine().getSession())
+        ? new SSLException("its certificate lacks the URI " + BrokerCertificates.URI)
+        : null;
   }
 
   private static void move(

@@ -25,9 +25,13 @@ import dev.keel.runtime.rpc.RpcHandler;
 import dev.keel.runtime.rpc.RpcServer;
 import dev.keel.runtime.rpc.ServerConnection;
 import dev.keel.runtime.rpc.WatermarkExchange;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -169,6 +173,19 @@ class TlsListenerTest {
   }
 
   @Test
+  void aBrokerSendsNothingToAnotherServiceOfItsCa() throws Exception {
+    assertThat(firstByteDialledTo(files)).isEqualTo('K');
+    assertThat(firstByteDialledTo(ofAnotherService())).isEqualTo(-1);
+  }
+
+  @Test
+  void aBrokerKnowsAnotherAgainInAResumedSession() {
+    for (int i = 0; i < 3; i++) {
+      assertThat(isWelcomed(tls, HOST)).isTrue();
+    }
+  }
+
+  @Test
   void aKeyThatDoesNotFitItsCertificateLeavesTheLastGoodPairInUse() throws IOException {
     Certificate first = presented();
     TlsFiles next = ours.issue(List.of("next", HOST), DAY);
@@ -274,7 +291,40 @@ class TlsListenerTest {
 
   /** Dials as the Java client does. */
   private boolean isWelcomed(CertificateDirectory trusted, String host) throws IOException {
-    TlsContext trust = TlsContext.trusting(Files.readString(trusted.ca()));
+    return isWelcomed(TlsContext.trusting(Files.readString(trusted.ca())), host);
+  }
+
+  /** What a server with this certificate reads when the broker dials it. */
+  private int firstByteDialledTo(TlsFiles identity) throws IOException {
+    var context =
+        (JdkSslContext)
+            SslContextBuilder.forServer(identity.certificate().toFile(), identity.key().toFile())
+                .sslProvider(SslProvider.JDK)
+                .build();
+    try (ServerSocket server = context.context().getServerSocketFactory().createServerSocket(0)) {
+      Loop loop = broker.newLoop("dialling");
+      var ignoring =
+          new Connection.Handler() {
+            @Override
+            public void onFrame(Bytes frame) {}
+
+            @Override
+            public void onClosed() {}
+          };
+      loop.execute(
+          () ->
+              broker
+                  .network()
+                  .connect(loop, new Address(HOST, server.getLocalPort()), Plane.DATA, ignoring));
+      try (Socket dialled = server.accept()) {
+        return dialled.getInputStream().read();
+      } catch (IOException reset) {
+        return -1;
+      }
+    }
+  }
+
+  private boolean isWelcomed(TlsContext trust, String host) {
     var welcomed = new CompletableFuture<Boolean>();
     var handler =
         new Connection.Handler() {
