@@ -206,7 +206,7 @@ public final class RealDisk implements Disk, AutoCloseable {
     Path parent = directory.getParent();
     if (parent != null && !Files.isDirectory(directory)) {
       create(parent);
-      Files.createDirectories(directory);
+      Files.createDirectories(directory, UninterruptibleFiles.mode(directory, "rwx------"));
       flush(parent);
     }
   }

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.AbstractExecutorService;
@@ -18,8 +20,19 @@ import java.util.concurrent.TimeUnit;
 final class UninterruptibleFiles extends AbstractExecutorService {
   private UninterruptibleFiles() {}
 
+  /** Only its owner may read a new file, since records are on disk in the clear. */
   static AsynchronousFileChannel open(Path path, OpenOption... options) throws IOException {
-    return AsynchronousFileChannel.open(path, Set.of(options), new UninterruptibleFiles());
+    return AsynchronousFileChannel.open(
+        path, Set.of(options), new UninterruptibleFiles(), mode(path, "rw-------"));
+  }
+
+  /** For a file or a directory that is to be made, where the file system has such permissions. */
+  static FileAttribute<?>[] mode(Path path, String permissions) {
+    return path.getFileSystem().supportedFileAttributeViews().contains("posix")
+        ? new FileAttribute<?>[] {
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions))
+        }
+        : new FileAttribute<?>[0];
   }
 
   /** The count from a read or a write of such a file, which is over by the time it returns. */

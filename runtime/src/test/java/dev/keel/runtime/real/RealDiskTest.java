@@ -14,6 +14,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,20 @@ class RealDiskTest {
     try (RealDisk disk = RealDisk.open(root)) {
       assertThatThrownBy(disk::list).isInstanceOf(UncheckedIOException.class);
     }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void onlyItsOwnerMayReadANewDirectoryAndItsFiles() throws IOException {
+    Path data = root.resolve("data");
+    try (RealDisk disk = RealDisk.open(data)) {
+      disk.open("cached").close();
+      disk.openUncached("uncached").close();
+    }
+
+    assertThat(modeOf(data)).isEqualTo("rwx------");
+    assertThat(modeOf(data.resolve("cached"))).isEqualTo("rw-------");
+    assertThat(modeOf(data.resolve("uncached"))).isEqualTo("rw-------");
   }
 
   @Test
@@ -219,5 +234,9 @@ class RealDiskTest {
         System.out.print(e.getMessage());
       }
     }
+  }
+
+  private static String modeOf(Path path) throws IOException {
+    return PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
   }
 }
