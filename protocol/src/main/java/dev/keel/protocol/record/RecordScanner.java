@@ -3,6 +3,7 @@ package dev.keel.protocol.record;
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
+import dev.keel.common.NewRecord;
 import dev.keel.protocol.keys.KeyRange;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -56,7 +57,10 @@ public final class RecordScanner {
     }
     Map<String, String> unpacked = new LinkedHashMap<>();
     RecordScanner fields = new RecordScanner(headers);
-    while (fields.end < headers.length()) {
+    for (int count = 1; fields.end < headers.length(); count++) {
+      if (count > NewRecord.MAX_HEADERS) {
+        throw KeelException.refused(ErrorCode.TOO_LARGE, "A record has too many headers.");
+      }
       unpacked.put(fields.field().toUtf8(), fields.field().toUtf8());
     }
     return Collections.unmodifiableMap(unpacked);

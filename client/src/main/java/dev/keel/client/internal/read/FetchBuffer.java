@@ -21,6 +21,9 @@ final class FetchBuffer {
    */
   private static final int TAKE_BYTES = 4 << 20;
 
+  /** About what a header takes once it is decoded, beyond its text. */
+  private static final int HEADER_BYTES = 128;
+
   private final Map<TopicId, TopicFetcher> fetchers = new LinkedHashMap<>();
 
   /** The positions that replaced fetchers had reached. */
@@ -121,9 +124,10 @@ final class FetchBuffer {
     long bytes = 0;
     while (first != null && bytes < TAKE_BYTES && (taken.size() < max || first.remaining() == 0)) {
       FetchedBatch fetchedBatch = first;
-      int count = Math.min(fetchedBatch.remaining(), max - taken.size());
-      for (int i = 0; i < count; i++) {
+      int count = 0;
+      for (; fetchedBatch.remaining() > 0 && taken.size() < max && bytes < TAKE_BYTES; count++) {
         taken.add(fetchedBatch.take());
+        bytes += (long) HEADER_BYTES * taken.getLast().headers().size();
       }
       bytes += count > 0 ? fetchedBatch.weight() : 0;
       fetchedBatch.fetcher().advanceTo(fetchedBatch.reached(), count > 0);

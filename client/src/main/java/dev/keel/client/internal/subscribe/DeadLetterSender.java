@@ -24,7 +24,7 @@ public record DeadLetterSender(
     headers.put("keel-group", group);
     headers.put("keel-error", error.substring(0, Math.min(error.length(), MAX_ERROR_CHARS)));
     // A record at the size limit has no room for more headers, and must not be stuck for that.
-    return send(record, headers)
+    return send(record, headers.size() <= NewRecord.MAX_HEADERS ? headers : record.headers())
         .exceptionallyCompose(
             failure ->
                 failure instanceof KeelException keel && keel.code() == ErrorCode.TOO_LARGE
