@@ -63,6 +63,11 @@ final class DataPlane implements RpcHandler {
   private static final Failure STARTING =
       Failure.refused(ErrorCode.UNAVAILABLE, "The broker has not found its cluster yet.");
 
+  private static final Failure OUT_OF_TOUCH =
+      Failure.refused(
+          ErrorCode.UNAVAILABLE,
+          "The broker is out of touch with its cluster, and may not know that a token is revoked.");
+
   /** The bytes of produce requests admitted in one turn, including a fixed overhead per batch. */
   private static final int TURN_BYTES = 4 << 20;
 
@@ -153,6 +158,9 @@ final class DataPlane implements RpcHandler {
     auditor.update(next.map());
     if (next.inMinority()) {
       writers.abandonUnderReplicated();
+      if (enforcer != null) {
+        subscriptions.endAll(OUT_OF_TOUCH);
+      }
     }
   }
 
@@ -177,6 +185,8 @@ final class DataPlane implements RpcHandler {
     switch (notice) {
       case Notice.Subscribe early when view == null ->
           caller.tell(new Notice.End(early.stream(), STARTING));
+      case Notice.Subscribe unsure when mayHaveMissedRevocations() ->
+          caller.tell(new Notice.End(unsure.stream(), OUT_OF_TOUCH));
       case Notice.Subscribe subscribe ->
           subscriptions.subscribe(
               caller,
@@ -194,6 +204,11 @@ final class DataPlane implements RpcHandler {
   public void onClosed(ServerConnection caller) {
     subscriptions.closed(caller);
     watcher.closed(caller);
+  }
+
+  private boolean mayHaveMissedRevocations() {
+    return enforcer != null
+        && (view == null || view.inMinority() || proof.hasExpired(loop.nanoTime()));
   }
 
   /** These requests may name an old segment, whose metadata is on disk. */

@@ -59,9 +59,9 @@ final class ConnectionSubscriptions {
     budget.addConnections(1);
   }
 
-  boolean isFull() {
+  boolean lacksRoomFor(int moreSteps) {
     return streams.size() >= MAX_STREAMS
-        || steps >= (budget.hasTooManyStreams() ? GUARANTEED_STEPS : MAX_STEPS);
+        || steps + moreSteps > (budget.hasTooManyStreams() ? GUARANTEED_STEPS : MAX_STEPS);
   }
 
   @Nullable Subscription get(long stream) {

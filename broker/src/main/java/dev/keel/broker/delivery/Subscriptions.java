@@ -16,7 +16,7 @@ import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.runtime.access.ByteQuota;
 import dev.keel.runtime.rpc.ServerConnection;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,7 +30,7 @@ public final class Subscriptions {
   private final Gate gate;
   private final Permits permits;
   private final DeliveryBudget budget;
-  private final Map<ServerConnection, ConnectionSubscriptions> byConnection = new HashMap<>();
+  private final Map<ServerConnection, ConnectionSubscriptions> byConnection = new LinkedHashMap<>();
 
   public Subscriptions(DataContext context, SegmentWriters writers) {
     this.context = context;
@@ -58,7 +58,7 @@ public final class Subscriptions {
     } else if (DecodedCursor.bounded(request.from())
         instanceof Result.Failed<StepFunction>(var failure)) {
       caller.tell(new Notice.End(request.stream(), failure));
-    } else if (streams.isFull()) {
+    } else if (streams.lacksRoomFor(request.from().size())) {
       refuse(
           caller,
           request,
@@ -93,6 +93,11 @@ public final class Subscriptions {
     if (streams != null) {
       streams.endAll(failure);
     }
+  }
+
+  /** The same for every connection. */
+  public void endAll(Failure failure) {
+    List.copyOf(byConnection.values()).forEach(streams -> streams.endAll(failure));
   }
 
   public void closed(ServerConnection caller) {

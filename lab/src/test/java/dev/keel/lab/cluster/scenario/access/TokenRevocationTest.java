@@ -9,6 +9,7 @@ import dev.keel.client.Producer;
 import dev.keel.client.Reader;
 import dev.keel.client.Start;
 import dev.keel.client.internal.InternalClient;
+import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
@@ -16,11 +17,17 @@ import dev.keel.protocol.access.AccessPolicy;
 import dev.keel.protocol.access.AccessRule;
 import dev.keel.protocol.access.AccessToken;
 import dev.keel.protocol.access.Right;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.topic.SegmentLocation;
+import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.runtime.Plane;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,6 +100,37 @@ class TokenRevocationTest {
     cluster.runFor(SecuredCluster.SPREAD);
 
     assertUnauthenticated(client.admin().describeTopic("arrivals"));
+  }
+
+  @Test
+  void aBrokerThatIsCutOffDeliversNoRecordsToATokenThatMayHaveBeenRevoked() {
+    cluster.publish("arrivals", "a1");
+    var locate =
+        new TopicRequest.Locate(new TopicName("arrivals"), null, StepFunction.ZERO, List.of());
+    SimBroker writer = cluster.writerOf("arrivals");
+    var reader = new TokenConnection(cluster, writer, Plane.CLIENTS, leaked);
+    cluster.await(cluster.admin().split("arrivals", Bytes.utf8("a")));
+    SegmentLocation sealed =
+        new TokenConnection(cluster, cluster.leaderFor("arrivals"), Plane.CLIENTS, leaked)
+            .ask(locate)
+            .locations()
+            .getFirst();
+    LongFunction<Notice.Subscribe> stream =
+        number ->
+            new Notice.Subscribe(
+                number,
+                sealed.segment(),
+                StepFunction.ZERO,
+                sealed.end(),
+                null,
+                1 << 20,
+                sealed.signature());
+    assertThat(reader.tell(stream.apply(1))).hasAtLeastOneElementOfType(Notice.Deliver.class);
+
+    cluster.othersThan(writer).forEach(other -> other.machine().pause());
+    cluster.runFor(Duration.ofSeconds(6));
+
+    assertThat(reader.subscribe(stream.apply(2))).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   @Test
