@@ -66,7 +66,7 @@ public final class RecordScanner {
     return Collections.unmodifiableMap(unpacked);
   }
 
-  /** The same as {@link NewRecord#size}. */
+  /** The same as {@link RecordPacker#sizeOf}. */
   public int size() {
     return key.length() + headers.length() + value.length();
   }
