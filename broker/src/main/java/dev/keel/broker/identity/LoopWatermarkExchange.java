@@ -1,5 +1,6 @@
 package dev.keel.broker.identity;
 
+import dev.keel.protocol.cluster.DiskHistory;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.runtime.rpc.WatermarkExchange;
 import java.util.List;
@@ -32,6 +33,11 @@ final class LoopWatermarkExchange implements WatermarkExchange {
   @Override
   public void onPeerWatermark(FlushWatermark watermark) {
     received.add(watermark);
+  }
+
+  @Override
+  public DiskHistory history() {
+    return identity.history();
   }
 
   /** From now on, the watermark that is sent is at least this many units. */

@@ -6,10 +6,12 @@ import dev.keel.broker.monitoring.VnodeEventLog;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.segment.Placement;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.rpc.ConnectionPool;
 import dev.keel.runtime.rpc.RetryBudget;
 import dev.keel.runtime.rpc.VnodeRouter;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -28,4 +30,5 @@ public record ControlContext(
     CommitLinger commitLinger,
     VnodeEventLog events,
     MetadataSettings metadata,
-    Supplier<ClusterView> view) {}
+    Supplier<ClusterView> view,
+    Predicate<Placement> hasSeenWriter) {}

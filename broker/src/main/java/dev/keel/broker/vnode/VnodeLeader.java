@@ -110,7 +110,8 @@ final class VnodeLeader {
                 context.replicas(),
                 context.retries(),
                 context.events(),
-                context.view()));
+                context.view(),
+                context.hasSeenWriter()));
     this.coordinator =
         new Coordinator(
             context.loop(),

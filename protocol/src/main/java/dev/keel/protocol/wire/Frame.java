@@ -31,24 +31,42 @@ public sealed interface Frame
    * @param from the caller's disk, if it is a broker
    * @param to the disk that it wants; any other closes the connection
    * @param secret a client's access token, which holds for all that it sends on this connection
+   * @param seen the boot that last welcomed a client here
    */
   @Tag(1)
   record Hello(
       @Nullable DiskId from,
       @Nullable DiskId to,
       VersionRange versions,
-      @Nullable AccessSecret secret)
+      @Nullable AccessSecret secret,
+      @Nullable FlushWatermark seen)
       implements Frame {
     public Hello(@Nullable DiskId from, @Nullable DiskId to) {
       this(from, to, VersionRange.PROTOCOL, null);
+    }
+
+    public Hello(
+        @Nullable DiskId from,
+        @Nullable DiskId to,
+        VersionRange versions,
+        @Nullable AccessSecret secret) {
+      this(from, to, versions, secret, null);
     }
   }
 
   /**
    * The answer to a {@link Hello}. If the two ends have no version in common, no call is served.
+   *
+   * @param boot the start of this boot, for a client's next hello
+   * @param restored whether the disk has been restored from before the boot that the client saw
    */
   @Tag(2)
-  record Welcome(VersionRange versions) implements Frame {
+  record Welcome(VersionRange versions, @Nullable FlushWatermark boot, boolean restored)
+      implements Frame {
+    public Welcome(VersionRange versions) {
+      this(versions, null, false);
+    }
+
     public Welcome() {
       this(VersionRange.PROTOCOL);
     }

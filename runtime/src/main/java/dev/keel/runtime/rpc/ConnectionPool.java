@@ -50,6 +50,9 @@ public final class ConnectionPool {
     default void responsive(DiskId peer, boolean responsive) {}
 
     default void hear(DiskId peer, Notice notice) {}
+
+    /** The cluster has been restored from a backup, so its terms and epochs have gone back. */
+    default void restored() {}
   }
 
   private record Entry(PeerConnection connection, @Nullable WatcherSubscription subscription) {}
@@ -110,6 +113,7 @@ public final class ConnectionPool {
             watermarks,
             timeouts,
             new PoolSlowness(),
+            new SeenBoots(),
             listeners);
     this.directory = directory;
     listen(

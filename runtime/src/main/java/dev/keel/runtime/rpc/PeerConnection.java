@@ -1,5 +1,7 @@
 package dev.keel.runtime.rpc;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.Outcome;
@@ -54,6 +56,7 @@ final class PeerConnection implements Connection.Handler {
       WatermarkExchange watermarks,
       ConnectionTimeouts timeouts,
       PoolSlowness slowness,
+      SeenBoots seenBoots,
       List<ConnectionPool.Listener> listeners) {}
 
   private enum State {
@@ -73,6 +76,7 @@ final class PeerConnection implements Connection.Handler {
   private final FailureDetector detector;
   private final DialBackoff backoff;
   private @Nullable Connection socket;
+  private @Nullable Address dialled;
   private @Nullable FlushWatermark told;
 
   /** The peer's versions at its last welcome, if this build speaks none of them. */
@@ -231,11 +235,12 @@ final class PeerConnection implements Connection.Handler {
   /** Does nothing while the peer's address is not known. */
   void dial() {
     backoff.dialled(now);
-    address
-        .get()
-        .ifPresent(
-            found -> socket = shared.network().connect(shared.loop(), found, shared.plane(), this));
-    send(new Frame.Hello(shared.self(), peer, VersionRange.PROTOCOL, shared.secret()));
+    dialled = address.get().orElse(null);
+    if (dialled != null) {
+      socket = shared.network().connect(shared.loop(), dialled, shared.plane(), this);
+      FlushWatermark seen = shared.seenBoots().at(peer, dialled);
+      send(new Frame.Hello(shared.self(), peer, VersionRange.PROTOCOL, shared.secret(), seen));
+    }
     if (state != State.DOWN) {
       detector.pinged();
     } else if (socket == null) {
@@ -292,10 +297,11 @@ final class PeerConnection implements Connection.Handler {
     detector.heard();
     calls.frameEnded();
     switch (frame) {
-      case Frame.Welcome(VersionRange versions) -> {
+      case Frame.Welcome welcome -> {
+        VersionRange versions = welcome.versions();
         foreignVersions = versions.overlaps(VersionRange.PROTOCOL) ? null : versions;
         if (foreignVersions == null) {
-          welcomed();
+          welcomed(welcome);
         } else {
           fail();
         }
@@ -357,13 +363,16 @@ final class PeerConnection implements Connection.Handler {
     }
   }
 
-  private void welcomed() {
+  private void welcomed(Frame.Welcome welcome) {
     state = State.UP;
     reportedLate = false;
     backoff.reset();
     detector.connected();
     unsent.forEach(this::send);
     unsent.clear();
+    if (shared.seenBoots().note(peer, requireNonNull(dialled), welcome)) {
+      shared.listeners().forEach(ConnectionPool.Listener::restored);
+    }
     report(ConnectionPool.Listener::up);
   }
 

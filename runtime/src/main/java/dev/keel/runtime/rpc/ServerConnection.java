@@ -3,6 +3,7 @@ package dev.keel.runtime.rpc;
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.access.AccessSecret;
+import dev.keel.protocol.cluster.DiskHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.cluster.VersionRange;
@@ -241,13 +242,31 @@ public final class ServerConnection implements Connection.Handler {
       // The caller closes the connection, once it has read why. Any call of its own closes it too.
       send(Frame.CODEC.encode(new Frame.Welcome()));
     } else if (first.to() == null || first.to().equals(self)) {
-      hello = first;
-      tryAccept();
-      send(Frame.CODEC.encode(new Frame.Welcome()));
+      welcome(first);
     } else {
       onClosed();
       // It wants a disk that was once at this address.
     }
+  }
+
+  /**
+   * A disk that lacks a boot that a client saw is either about to be quarantined, or part of a
+   * restored cluster. Only its rollback check tells which, and it has no watermark until that
+   * passes.
+   */
+  private void welcome(Frame.Hello first) {
+    DiskHistory history = first.from() == null ? watermarks.history() : null;
+    FlushWatermark seen = first.seen();
+    boolean restored =
+        history != null && seen != null && seen.disk().equals(self) && history.isBehind(seen);
+    if (restored && watermarks.own() == null) {
+      onClosed();
+      return;
+    }
+    hello = first;
+    tryAccept();
+    FlushWatermark boot = history == null ? null : new FlushWatermark(self, history.boot(), 0);
+    send(Frame.CODEC.encode(new Frame.Welcome(VersionRange.PROTOCOL, boot, restored)));
   }
 
   private boolean isAllowed(Object message) {

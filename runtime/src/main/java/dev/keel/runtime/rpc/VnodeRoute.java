@@ -109,6 +109,11 @@ final class VnodeRoute {
     }
   }
 
+  void forgetLeader() {
+    hint = null;
+    trusted = false;
+  }
+
   /** Notes that {@code used} turned out not to lead. */
   void invalidate(LeaderHint used) {
     if (used.equals(hint)) {

@@ -29,6 +29,7 @@ public final class VnodeRouter {
   private final RetryBudget retries;
   private final Map<VnodeId, VnodeRoute> routes = new LinkedHashMap<>();
   private @Nullable ClusterMap map;
+  private long mapEpoch;
   private List<LeaderHint> viewedLeaders = List.of();
   private Runnable onLost = () -> {};
   private Runnable onNewTerm = () -> {};
@@ -47,13 +48,21 @@ public final class VnodeRouter {
               routes.values().forEach(VnodeRoute::sendWaiting);
             }
           }
+
+          @Override
+          public void restored() {
+            mapEpoch = 0;
+            viewedLeaders = List.of();
+            routes.values().forEach(VnodeRoute::forgetLeader);
+          }
         });
   }
 
   /** Applies a newer view of the cluster. There must be one before the first call. */
   public void update(ClusterView view) {
-    if (map == null || map.epoch() < view.map().epoch()) {
+    if (map == null || mapEpoch < view.map().epoch()) {
       map = view.map();
+      mapEpoch = map.epoch();
       view.map()
           .replicaSets()
           .forEach(

@@ -1,5 +1,6 @@
 package dev.keel.runtime.rpc;
 
+import dev.keel.protocol.cluster.DiskHistory;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.runtime.Connection;
@@ -27,6 +28,11 @@ public interface WatermarkExchange {
   @Nullable FlushWatermark own();
 
   void onPeerWatermark(FlushWatermark watermark);
+
+  /** This broker's boots, if it has a disk. */
+  default @Nullable DiskHistory history() {
+    return null;
+  }
 
   /** Sends this broker's flush watermark if it differs from {@code lastSent}, and returns it. */
   default @Nullable FlushWatermark sendIfChanged(

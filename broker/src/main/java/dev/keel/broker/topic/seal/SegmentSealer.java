@@ -235,7 +235,8 @@ public final class SegmentSealer {
                 kept.stream().map(SegmentEnd::summary).toList(),
                 sealJob.plan,
                 placements,
-                kept.stream().flatMap(end -> end.tails().stream()).toList()),
+                kept.stream().flatMap(end -> end.tails().stream()).toList(),
+                RestoreGap.lowestStartAfter(sealJob.ranges, context)),
             result -> {
               finishing.remove(sealJob);
               done.complete(result);

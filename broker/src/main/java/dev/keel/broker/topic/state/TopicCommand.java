@@ -46,6 +46,8 @@ public sealed interface TopicCommand {
   /**
    * Fixes the segments' ends and creates their successors, one for each placement. The first such
    * command to commit wins. A deletion has no ends.
+   *
+   * @param lowestStart the successors begin here, if that is beyond the ends
    */
   @Tag(4)
   record FinishSeal(
@@ -54,7 +56,8 @@ public sealed interface TopicCommand {
       List<CopySummary> ends,
       SealPlan plan,
       List<Placement> placements,
-      List<PossibleTail> tails)
+      List<PossibleTail> tails,
+      long lowestStart)
       implements TopicCommand {}
 
   /** Grants a claim of a name. The {@code incarnation} is used if the name is new. */

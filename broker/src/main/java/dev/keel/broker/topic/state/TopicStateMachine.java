@@ -306,7 +306,7 @@ public final class TopicStateMachine {
     }
     finish.tails().forEach(tails::put);
     // Successors start at the highest of the ends, so that each key's positions keep rising.
-    long start = 0;
+    long start = finish.lowestStart();
     long notBeforeMillis = 0;
     for (int i = 0; i < ending.size(); i++) {
       ActiveRange range = ending.get(i);

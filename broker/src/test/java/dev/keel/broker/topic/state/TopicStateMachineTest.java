@@ -98,7 +98,8 @@ class TopicStateMachineTest {
             List.of(CopySummary.EMPTY),
             split,
             List.of(PLACEMENT, PLACEMENT),
-            List.of()));
+            List.of(),
+            0));
 
     assertStale(new TopicCommand.Expire(ID, BRIEF, first, StepFunction.flat(5), 1));
 
@@ -114,7 +115,7 @@ class TopicStateMachineTest {
       apply(begin(ending, ROLL));
       apply(
           new TopicCommand.FinishSeal(
-              ARRIVALS, ending, List.of(summary), ROLL, List.of(PLACEMENT), List.of()));
+              ARRIVALS, ending, List.of(summary), ROLL, List.of(PLACEMENT), List.of(), 0));
     }
 
     assertThat(active().notBeforeMillis()).isEqualTo(2000);
@@ -145,7 +146,8 @@ class TopicStateMachineTest {
         List.of(new CopySummary(end, 100, 0, Map.of())),
         ROLL,
         List.of(PLACEMENT),
-        List.of(new PossibleTail(first.getFirst(), PLACEMENT.writer(), end, List.of())));
+        List.of(new PossibleTail(first.getFirst(), PLACEMENT.writer(), end, List.of())),
+        0);
   }
 
   private void apply(TopicCommand command) {

@@ -192,6 +192,14 @@ final class ConsumerMembership implements ClientSession.Resource, PollDispatcher
     session.remove(this);
   }
 
+  @Override
+  public void restored() {
+    if (memberSession != null) {
+      memberSession.end();
+      onSessionLost();
+    }
+  }
+
   private Delivery deliveryOf(List<ReadRecord> records) {
     if (memberSession == null) {
       MemberRef noMember = new MemberRef(join.group(), new MemberId(Generation.NONE, join.nonce()));

@@ -47,6 +47,9 @@ public final class ClientSession {
 
     /** Stops at once, failing whatever is outstanding. */
     void abort();
+
+    /** The cluster has been restored from a backup. Cursors stay valid, but tokens do not. */
+    default void restored() {}
   }
 
   private final Loop loop;
@@ -70,6 +73,13 @@ public final class ClientSession {
     this.retries = new RetryBudget(loop);
     this.router = new VnodeRouter(loop, connections, retries);
     connections.listen(discovery);
+    connections.listen(
+        new ConnectionPool.Listener() {
+          @Override
+          public void restored() {
+            loop.execute(() -> List.copyOf(resources).forEach(Resource::restored));
+          }
+        });
     router.onLost(discovery::refresh);
     router.onOtherRing(
         (broker, request) -> {

@@ -209,6 +209,14 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
     down.add(peer);
   }
 
+  @Override
+  public void restored() {
+    table.forgetEpochs();
+    view = null;
+    refreshWanted = true;
+    asking.request();
+  }
+
   /** A broker that nothing waits for is not worth a question from each of thousands of clients. */
   private void refreshIfStuck() {
     checkingIfStuck = true;

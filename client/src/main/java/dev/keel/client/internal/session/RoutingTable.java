@@ -65,6 +65,11 @@ final class RoutingTable {
     return taken;
   }
 
+  /** Any answer now overrides what is known. */
+  void forgetEpochs() {
+    byFirstHash.replaceAll((first, known) -> new Owner(known.vnode(), 0));
+  }
+
   private Owner ownerAt(long hash) {
     return requireNonNull(byFirstHash.floorEntry(hash)).getValue();
   }

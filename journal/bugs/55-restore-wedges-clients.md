@@ -1,0 +1,11 @@
+# 55. After a restore of all brokers, a running client never found a leader
+
+**Showed:** Every call failed with `UNAVAILABLE` for as long as the client lived.
+
+**Cause:** The client knew later terms and a later map than the restored cluster had, and ignored all earlier ones.
+
+**Fix:** A client's `Hello` names the boot that last welcomed it there. A broker whose disk never had that boot says so, once its rollback check has passed. The client then forgets its terms and epochs, and its members join again. Producers and readers carry on.
+
+**Test:** `RestoredClusterClientsTest`, and `RestoredClusterCursorsTest` for a member, a producer and a reader.
+
+**Cost:** Protocol: a field in `Hello`, and two in `Welcome`.
