@@ -1,6 +1,7 @@
 package dev.keel.broker.segment;
 
 import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Vnode;
@@ -15,9 +16,11 @@ import dev.keel.storage.SegmentStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -25,9 +28,10 @@ import java.util.stream.Stream;
  * them, slowly, after each start and each return to the roster: a vnode forgets a disk that has
  * been away for days.
  *
- * <p>Every vnode answers after a ReadIndex round, since the store does not know which one owns a
- * segment. A vnode that needs a copy again after that has it completed, which either cancels the
- * audit or fills the copy anew.
+ * <p>Every vnode is asked, since the store does not know which one owns a segment, and answers
+ * after a ReadIndex round. The answer of the topic's owner is enough; a topic is known to be
+ * deleted only once all have answered. A vnode that needs a copy again after that has it completed,
+ * which either cancels the audit or fills the copy anew.
  */
 public final class CopyAuditor {
   private static final int COPIES_AT_ONCE = 500;
@@ -53,6 +57,9 @@ public final class CopyAuditor {
   /** Numbers the audits of all copies, so that a new one ends the last. */
   private int pass;
 
+  /** Whether that audit has left a copy undecided, and so must be made again. */
+  private boolean passIncomplete;
+
   public CopyAuditor(DataContext context, SegmentWriters writers) {
     this.context = context;
     this.store = context.store();
@@ -64,7 +71,7 @@ public final class CopyAuditor {
     onRoster = map.broker(context.self()).isPresent();
     // No vnode can have forgotten a copy on a disk that has none.
     if (onRoster && !wasOnRoster && !store.isEmpty()) {
-      schedulePage(++pass, BEFORE_ALL);
+      beginPass();
     }
   }
 
@@ -76,6 +83,11 @@ public final class CopyAuditor {
   /** A vnode wants this copy, whatever it has answered so far. */
   public void keep(SegmentId segment) {
     auditing.remove(segment);
+  }
+
+  private void beginPass() {
+    passIncomplete = false;
+    schedulePage(++pass, BEFORE_ALL);
   }
 
   /**
@@ -99,7 +111,7 @@ public final class CopyAuditor {
           COPIES_AT_ONCE,
           result -> {
             if (result instanceof Result.Ok<List<SegmentId>>(var page)) {
-              auditPage(ofPass, after, page);
+              auditPage(ofPass, page);
             } else {
               schedulePage(ofPass, after);
             }
@@ -107,13 +119,18 @@ public final class CopyAuditor {
     }
   }
 
-  private void auditPage(int ofPass, SegmentId after, List<SegmentId> page) {
+  private void auditPage(int ofPass, List<SegmentId> page) {
     if (!page.isEmpty()) {
       Gather.<SegmentId, Done>all(
           page,
           (segment, done) -> asked.add(new Asked(segment, done)),
-          result -> schedulePage(ofPass, result instanceof Result.Ok ? page.getLast() : after));
+          result -> {
+            passIncomplete |= result instanceof Result.Failed;
+            schedulePage(ofPass, page.getLast());
+          });
       auditAsked();
+    } else if (ofPass == pass && passIncomplete) {
+      beginPass();
     }
   }
 
@@ -126,36 +143,83 @@ public final class CopyAuditor {
         Stream.generate(asked::remove).limit(Math.min(asked.size(), COPIES_AT_ONCE)).toList();
     batch.forEach(each -> auditing.put(each.segment(), store.end(each.segment())));
     auditing.values().removeIf(end -> end == 0);
-    List<SegmentId> copies = List.copyOf(auditing.keySet());
-    Ring ring = context.router().ring();
-    Gather.<Vnode, Needed>all(
-        copies.isEmpty() ? List.of() : ring.vnodes(),
-        (vnode, answered) ->
-            context
-                .router()
-                .call(
-                    new FindNeededCopies(
-                        vnode.id(), context.self(), copies, ring.lastHashOf(vnode)),
-                    REQUEST_TIMEOUT,
-                    answered),
-        result -> {
-          Result<Done> outcome = result.map(this::discardOthers);
-          auditing.clear();
-          inFlight = false;
-          store.afterFlush(() -> batch.forEach(each -> each.done().complete(outcome)));
-          auditAsked();
-        });
+    new Inquiry(batch).begin();
   }
 
-  private Done discardOthers(List<Needed> answers) {
-    answers.forEach(answer -> answer.segments().forEach(auditing::remove));
+  /**
+   * One asking of every vnode. It waits for no more answers once each topic's owner has given one.
+   */
+  private final class Inquiry {
+    private final List<Asked> batch;
+    private final List<SegmentId> copies = List.copyOf(auditing.keySet());
+    private final Set<TopicId> unclaimed = new HashSet<>();
+    private boolean over;
+
+    Inquiry(List<Asked> batch) {
+      this.batch = batch;
+      copies.forEach(copy -> unclaimed.add(copy.topic()));
+    }
+
+    void begin() {
+      Ring ring = context.router().ring();
+      Gather.<Vnode, Needed>all(
+          copies.isEmpty() ? List.of() : ring.vnodes(),
+          (vnode, answered) ->
+              context
+                  .router()
+                  .call(
+                      new FindNeededCopies(
+                          vnode.id(), context.self(), copies, ring.lastHashOf(vnode)),
+                      REQUEST_TIMEOUT,
+                      result -> {
+                        if (!over && result instanceof Result.Ok<Needed>(var answer)) {
+                          hear(answer);
+                        }
+                        answered.complete(result);
+                      }),
+          all -> end(all instanceof Result.Ok ? Set.of() : unclaimed));
+    }
+
+    private void hear(Needed answer) {
+      answer.segments().forEach(auditing::remove);
+      answer.owned().forEach(unclaimed::remove);
+      if (unclaimed.isEmpty()) {
+        end(Set.of());
+      }
+    }
+
+    private void end(Set<TopicId> unknown) {
+      if (!over) {
+        over = true;
+        discardUnneeded(batch, unknown);
+        auditing.clear();
+        inFlight = false;
+        auditAsked();
+      }
+    }
+  }
+
+  private void discardUnneeded(List<Asked> batch, Set<TopicId> unknown) {
+    Set<SegmentId> undecided = new HashSet<>();
     auditing.forEach(
         (segment, end) -> {
-          if (store.end(segment) == end) {
+          if (unknown.contains(segment.topic())) {
+            undecided.add(segment);
+          } else if (store.end(segment) == end) {
             writers.abandon(segment);
             store.discard(segment);
           }
         });
-    return Done.DONE;
+    store.afterFlush(
+        () -> {
+          for (Asked each : batch) {
+            if (undecided.contains(each.segment())) {
+              each.done()
+                  .refuse(ErrorCode.UNAVAILABLE, "A vnode that may need the copy is silent.");
+            } else {
+              each.done().ok(Done.DONE);
+            }
+          }
+        });
   }
 }

@@ -139,6 +139,11 @@ public sealed interface VnodeRequest<R> extends Request<R>
   @Tag(430)
   record FindNeededCopies(VnodeId vnode, DiskId holder, List<SegmentId> copies, long lastHash)
       implements ById<FindNeededCopies.Needed>, BetweenBrokers {
-    public record Needed(List<SegmentId> segments) {}
+    /**
+     * The answer.
+     *
+     * @param owned those of the copies' topics that are this vnode's, so that no other has a say
+     */
+    public record Needed(List<SegmentId> segments, List<TopicId> owned) {}
   }
 }

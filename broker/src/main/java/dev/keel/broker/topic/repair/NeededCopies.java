@@ -13,6 +13,7 @@ import dev.keel.protocol.cluster.ZoneRule;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.wire.DataRequest.ConfirmCopies;
 import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies;
 import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies.Needed;
@@ -38,6 +39,7 @@ public final class NeededCopies {
   private final DiskId holder;
   private final List<SegmentId> copies;
   private final Set<SegmentId> needed = new LinkedHashSet<>();
+  private final Set<TopicId> owned = new LinkedHashSet<>();
 
   /** The retained segments whose metadata does not name the holder. */
   private final List<SealedSegment> unlisted = new ArrayList<>();
@@ -75,6 +77,7 @@ public final class NeededCopies {
     if (topic == null) {
       return;
     }
+    owned.add(id.topic());
     SealedSegment sealed = topics.sealed(id);
     if (sealed != null && !sealed.replicas().contains(holder)) {
       unlisted.add(sealed);
@@ -120,7 +123,7 @@ public final class NeededCopies {
             .map(segment -> new TopicCommand.AddReplicas.Addition(segment.id(), holder))
             .toList();
     additions.forEach(addition -> needed.add(addition.segment()));
-    Needed answer = new Needed(List.copyOf(needed));
+    Needed answer = new Needed(List.copyOf(needed), List.copyOf(owned));
     if (additions.isEmpty()) {
       done.ok(answer);
     } else {

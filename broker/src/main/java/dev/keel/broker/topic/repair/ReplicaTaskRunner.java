@@ -1,7 +1,7 @@
 package dev.keel.broker.topic.repair;
 
 import dev.keel.broker.topic.TopicContext;
-import dev.keel.broker.topic.state.ReplicaTaskQueues;
+import dev.keel.broker.topic.state.ReplicaTaskQueues.Kind;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.Done;
 import dev.keel.protocol.cluster.DiskId;
@@ -10,6 +10,8 @@ import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.runtime.Deferred;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -17,22 +19,35 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends replicas their pending tasks (complete or delete a copy), a few at a time, and records each
- * task that finishes.
+ * Sends replicas their pending tasks, a few at a time, and records each task that finishes. It goes
+ * round each queue, so tasks that keep failing hold up none that are behind them.
  */
 public final class ReplicaTaskRunner {
-  private static final int MAX_IN_FLIGHT_PER_REPLICA = 8;
+  private static final int MAX_IN_FLIGHT_PER_QUEUE = 8;
 
   private static final int MIN_PAUSE_ROUNDS = 3;
   private static final int MAX_PAUSE_ROUNDS = 10;
 
+  private record QueueId(DiskId replica, Kind kind) {}
+
+  private static final class Progress {
+    /** The tasks whose turn has not yet come, in this pass over the queue. */
+    final Deque<SegmentId> restOfPass = new ArrayDeque<>();
+
+    final Set<SegmentId> running = new HashSet<>();
+
+    /** These are not retried before the next round. */
+    final Set<SegmentId> failedThisRound = new HashSet<>();
+
+    boolean isDue(SegmentId task) {
+      return !running.contains(task) && !failedThisRound.contains(task);
+    }
+  }
+
   private final TopicContext context;
   private final Runnable onProgress;
   private final Deferred assigning;
-  private final Map<DiskId, Set<SegmentId>> running = new HashMap<>();
-
-  /** Tasks that have failed in this round, and are retried in the next. */
-  private final Map<DiskId, Set<SegmentId>> failedThisRound = new HashMap<>();
+  private final Map<QueueId, Progress> progress = new HashMap<>();
 
   private @Nullable DiskId failedWriter;
   private int pauseRounds;
@@ -64,7 +79,10 @@ public final class ReplicaTaskRunner {
     failedWriter =
         failedWriter != null && context.replicas().isDown(failedWriter) ? failedWriter : null;
     pauseRounds = failedWriter == null ? 0 : Math.max(0, pauseRounds - 1);
-    failedThisRound.clear();
+    progress.values().forEach(queue -> queue.failedThisRound.clear());
+    progress
+        .entrySet()
+        .removeIf(queue -> queue.getValue().running.isEmpty() && tasksOf(queue.getKey()).isEmpty());
     wake();
   }
 
@@ -76,27 +94,48 @@ public final class ReplicaTaskRunner {
     if (pauseRounds > 0) {
       return;
     }
-    ReplicaTaskQueues replicaTasks = context.topics().replicaTasks();
-    for (DiskId replica : replicaTasks.replicasWithTasks()) {
+    for (DiskId replica : context.topics().replicaTasks().replicasWithTasks()) {
       if (!resigned && context.isUsable(replica)) {
-        Set<SegmentId> busy = running.computeIfAbsent(replica, unused -> new HashSet<>());
-        Set<SegmentId> failed = failedThisRound.getOrDefault(replica, Set.of());
-        replicaTasks.tasksOf(replica).stream()
-            .filter(task -> !busy.contains(task.id()) && !failed.contains(task.id()))
-            .limit(MAX_IN_FLIGHT_PER_REPLICA - busy.size())
-            .toList()
-            .forEach(task -> run(replica, task, busy));
+        for (Kind kind : Kind.values()) {
+          assign(new QueueId(replica, kind));
+        }
       }
     }
   }
 
-  private void run(DiskId replica, DataRequest.ReplicaTask task, Set<SegmentId> busy) {
-    busy.add(task.id());
+  private void assign(QueueId id) {
+    Map<SegmentId, DataRequest.ReplicaTask> tasks = tasksOf(id);
+    if (tasks.isEmpty()) {
+      return;
+    }
+    Progress queue = progress.computeIfAbsent(id, unused -> new Progress());
+    continuePass(id, queue);
+    if (queue.running.size() < MAX_IN_FLIGHT_PER_QUEUE) {
+      tasks.keySet().stream().filter(queue::isDue).forEach(queue.restOfPass::add);
+      continuePass(id, queue);
+    }
+  }
+
+  private void continuePass(QueueId id, Progress queue) {
+    while (queue.running.size() < MAX_IN_FLIGHT_PER_QUEUE && !queue.restOfPass.isEmpty()) {
+      DataRequest.ReplicaTask task = tasksOf(id).get(queue.restOfPass.remove());
+      if (task != null) {
+        run(id.replica(), task, queue);
+      }
+    }
+  }
+
+  private Map<SegmentId, DataRequest.ReplicaTask> tasksOf(QueueId id) {
+    return context.topics().replicaTasks().tasksOf(id.replica(), id.kind());
+  }
+
+  private void run(DiskId replica, DataRequest.ReplicaTask task, Progress queue) {
+    queue.running.add(task.id());
     Callback<Done> finished =
         result -> {
-          busy.remove(task.id());
+          queue.running.remove(task.id());
           if (result instanceof Result.Failed) {
-            failedThisRound.computeIfAbsent(replica, unused -> new HashSet<>()).add(task.id());
+            queue.failedThisRound.add(task.id());
           } else {
             onProgress.run();
           }

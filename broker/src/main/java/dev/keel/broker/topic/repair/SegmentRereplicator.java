@@ -13,10 +13,12 @@ import dev.keel.protocol.cluster.Zone;
 import dev.keel.protocol.cluster.ZoneRule;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.wire.DataRequest;
 import dev.keel.runtime.Deferred;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -40,7 +43,8 @@ import org.jspecify.annotations.Nullable;
  * is lost.
  *
  * <p>A broker is given a few segments at a time. So the fastest brokers take the most, and if the
- * lost disk returns after all, little has been copied in vain.
+ * lost disk returns after all, little has been copied in vain. A segment without a <i>source</i>, a
+ * complete copy on a broker that is up, gets no new replica and takes up nobody's share.
  */
 public final class SegmentRereplicator {
   private static final int MAX_TASKS_PER_REPLICA = 32;
@@ -81,7 +85,8 @@ public final class SegmentRereplicator {
 
   /** The census must be current. */
   public void runRound(ClusterFitness clusterFitness) {
-
+    // First, since a full disk's copies could crowd out the scan in every round.
+    scanIfNeeded(clusterFitness);
     ReplicaTaskQueues tasks = context.topics().replicaTasks();
     tasks.replicasWithTasks().stream()
         .filter(disk -> clusterFitness.of(disk) == BrokerFitness.FULL)
@@ -92,7 +97,6 @@ public final class SegmentRereplicator {
                         expectedHolders(copy.id(), copy.replicas(), clusterFitness), clusterFitness)
                     < ZoneRule.REPLICAS)
         .forEach(copy -> candidates.add(copy.id()));
-    scanIfNeeded(clusterFitness);
     progress.review(!candidates.isEmpty() || scan != null);
     wake();
   }
@@ -115,6 +119,7 @@ public final class SegmentRereplicator {
         byCopies.computeIfAbsent(copies, absent -> new HashSet<>()).add(replicas);
       }
     }
+    dropThoseWithoutSources(byCopies);
     if (byCopies.isEmpty()) {
       scan = null;
     } else if ((scan == null && candidates.size() < TopicCommand.MAX_SEGMENTS)
@@ -123,6 +128,31 @@ public final class SegmentRereplicator {
       scannedCopies = byCopies.firstKey();
       scan = census.scan(byCopies.firstEntry().getValue());
     }
+  }
+
+  /** Otherwise each scan would find the same segments, and none those with more copies. */
+  private void dropThoseWithoutSources(NavigableMap<Long, Set<List<DiskId>>> byCopies) {
+    if (byCopies.isEmpty()) {
+      return;
+    }
+    ReplicaTaskQueues tasks = context.topics().replicaTasks();
+    Map<List<DiskId>, Integer> withoutSource = new HashMap<>();
+    tasks.replicasWithTasks().stream()
+        .filter(this::isUp)
+        .flatMap(tasks::incompleteCopiesOf)
+        .filter(copy -> !hasSource(copy.id(), copy.replicas()))
+        .map(DataRequest.CompleteCopy::id)
+        .distinct()
+        .flatMap(id -> Stream.ofNullable(context.topics().sealed(id)))
+        .forEach(segment -> withoutSource.merge(segment.replicas(), 1, Integer::sum));
+    Map<List<DiskId>, Integer> all = census.segmentsByReplicas();
+    for (Set<List<DiskId>> lists : byCopies.values()) {
+      lists.removeIf(
+          replicas ->
+              replicas.stream().noneMatch(this::isUp)
+                  || Objects.equals(withoutSource.get(replicas), all.get(replicas)));
+    }
+    byCopies.values().removeIf(Set::isEmpty);
   }
 
   public void noteSealed(SegmentId segment) {
@@ -180,7 +210,9 @@ public final class SegmentRereplicator {
     List<TopicCommand.AddReplicas.Addition> additions = new ArrayList<>();
     for (SegmentId id : candidates.stream().limit(TopicCommand.MAX_SEGMENTS).toList()) {
       SealedSegment segment = context.topics().sealed(id);
-      if (segment == null || expectedCopies(segment, clusterFitness) >= ZoneRule.REPLICAS) {
+      if (segment == null
+          || expectedCopies(segment, clusterFitness) >= ZoneRule.REPLICAS
+          || !hasSource(id, segment.replicas())) {
         candidates.remove(id);
         continue;
       }
@@ -216,14 +248,34 @@ public final class SegmentRereplicator {
     Map<Optional<Zone>, NavigableSet<Target>> targets = new LinkedHashMap<>();
     for (int i = 0; i < disks.size(); i++) {
       DiskId disk = disks.get(i);
-      int backlog = context.topics().replicaTasks().tasksOf(disk).size();
       targets
           .computeIfAbsent(
               clusterFitness.map().zoneRule().zoneOf(disk), zone -> new TreeSet<>(BEST_FIRST))
-          .add(new Target(disk, clusterFitness.forNewWork(disk), backlog, i));
+          .add(new Target(disk, clusterFitness.forNewWork(disk), backlogOf(disk), i));
     }
 
     return targets;
+  }
+
+  private int backlogOf(DiskId disk) {
+    return (int)
+        context
+            .topics()
+            .replicaTasks()
+            .incompleteCopiesOf(disk)
+            .filter(copy -> hasSource(copy.id(), copy.replicas()))
+            .limit(MAX_TASKS_PER_REPLICA)
+            .count();
+  }
+
+  private boolean hasSource(SegmentId segment, List<DiskId> replicas) {
+    return replicas.stream()
+        .anyMatch(
+            disk -> isUp(disk) && !context.topics().replicaTasks().isCompleting(disk, segment));
+  }
+
+  private boolean isUp(DiskId disk) {
+    return context.view().get().isUp(disk);
   }
 
   private long expectedCopies(SealedSegment segment, ClusterFitness clusterFitness) {

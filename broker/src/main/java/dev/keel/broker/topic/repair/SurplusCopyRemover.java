@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.placement.BrokerFitness;
 import dev.keel.broker.topic.placement.ClusterFitness;
+import dev.keel.broker.topic.state.ReplicaTaskQueues.Kind;
 import dev.keel.broker.topic.state.SealedSegment;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.protocol.cluster.DiskId;
@@ -51,7 +52,7 @@ public final class SurplusCopyRemover {
           .filter(surplus -> context.topics().isSurplus(segment, surplus.disk(), surplus.kept()))
           .filter(
               surplus ->
-                  context.topics().replicaTasks().tasksOf(surplus.disk()).size()
+                  context.topics().replicaTasks().tasksOf(surplus.disk(), Kind.AUDIT).size()
                       < TopicCommand.MAX_SEGMENTS)
           .ifPresent(
               surplus ->

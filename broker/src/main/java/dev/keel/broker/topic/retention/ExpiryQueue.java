@@ -1,6 +1,7 @@
 package dev.keel.broker.topic.retention;
 
 import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.state.ReplicaTaskQueues.Kind;
 import dev.keel.broker.topic.state.SealedSegment;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicCommand;
@@ -106,7 +107,8 @@ final class ExpiryQueue {
         && usable.stream()
             .allMatch(
                 disk ->
-                    context.topics().replicaTasks().hasDeletions(disk, TopicCommand.MAX_SEGMENTS));
+                    context.topics().replicaTasks().tasksOf(disk, Kind.DELETE).size()
+                        >= TopicCommand.MAX_SEGMENTS);
   }
 
   /** A replica that is only away may yet say which keys had records, and is waited for. */

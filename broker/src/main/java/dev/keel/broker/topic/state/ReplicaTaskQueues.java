@@ -3,11 +3,13 @@ package dev.keel.broker.topic.state;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
-import dev.keel.protocol.wire.DataRequest;
+import dev.keel.protocol.wire.DataRequest.AuditCopy;
+import dev.keel.protocol.wire.DataRequest.CompleteCopy;
 import dev.keel.protocol.wire.DataRequest.DeleteCopy;
-import java.util.Collection;
+import dev.keel.protocol.wire.DataRequest.ReplicaTask;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,55 +17,76 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Each replica's pending tasks, oldest first: copies of sealed segments to complete, and copies of
- * deleted segments to delete.
+ * Each replica's pending tasks, at most one for a segment. Each kind has a queue of its own, oldest
+ * first, since what stops one kind (a full disk, a vnode without a leader) does not stop the
+ * others.
  */
 public final class ReplicaTaskQueues {
+  /** What a task does to a copy. */
+  public enum Kind {
+    COMPLETE,
+    DELETE,
+    AUDIT;
+
+    static Kind of(ReplicaTask task) {
+      return switch (task) {
+        case CompleteCopy complete -> COMPLETE;
+        case DeleteCopy delete -> DELETE;
+        case AuditCopy audit -> AUDIT;
+      };
+    }
+  }
+
   /** A topic's segments are numbered from 1. */
   private static final long BELOW_ALL_NUMBERS = 0;
 
-  private final Map<DiskId, Map<SegmentId, DataRequest.ReplicaTask>> pending =
-      new LinkedHashMap<>();
+  /** No map in it is empty. */
+  private final Map<DiskId, Map<Kind, Map<SegmentId, ReplicaTask>>> pending = new LinkedHashMap<>();
 
   public List<DiskId> replicasWithTasks() {
     return List.copyOf(pending.keySet());
   }
 
-  public Collection<DataRequest.ReplicaTask> tasksOf(DiskId replica) {
-    return Collections.unmodifiableCollection(pending.getOrDefault(replica, Map.of()).values());
+  public List<ReplicaTask> tasksOf(DiskId replica) {
+    return queuesOf(replica).values().stream().flatMap(queue -> queue.values().stream()).toList();
+  }
+
+  public Map<SegmentId, ReplicaTask> tasksOf(DiskId replica, Kind kind) {
+    return Collections.unmodifiableMap(queuesOf(replica).getOrDefault(kind, Map.of()));
   }
 
   /**
    * The tasks that complete a replica's copies of sealed segments. Each names all the segment's
    * replicas.
    */
-  public Stream<DataRequest.CompleteCopy> incompleteCopiesOf(DiskId replica) {
-    return tasksOf(replica).stream()
-        .flatMap(
-            task ->
-                task instanceof DataRequest.CompleteCopy copy ? Stream.of(copy) : Stream.empty());
+  public Stream<CompleteCopy> incompleteCopiesOf(DiskId replica) {
+    return tasksOf(replica, Kind.COMPLETE).values().stream().map(CompleteCopy.class::cast);
   }
 
   /** Whether a replica may not yet hold the whole of a sealed segment. */
   public boolean hasPendingTask(DiskId replica, SegmentId segment) {
-    return pending.getOrDefault(replica, Map.of()).containsKey(segment);
+    return queuesOf(replica).values().stream().anyMatch(queue -> queue.containsKey(segment));
   }
 
   public boolean isCompleting(DiskId replica, SegmentId segment) {
-    return pending.getOrDefault(replica, Map.of()).get(segment) instanceof DataRequest.CompleteCopy;
-  }
-
-  public boolean hasDeletions(DiskId replica, int atLeast) {
-    return tasksOf(replica).stream().filter(DeleteCopy.class::isInstance).limit(atLeast).count()
-        == atLeast;
+    return tasksOf(replica, Kind.COMPLETE).containsKey(segment);
   }
 
   /** A later task for a segment replaces the earlier one. */
-  void add(DiskId replica, DataRequest.ReplicaTask task) {
-    pending.computeIfAbsent(replica, unused -> new LinkedHashMap<>()).put(task.id(), task);
+  void add(DiskId replica, ReplicaTask task) {
+    var queues = pending.computeIfAbsent(replica, unused -> new EnumMap<>(Kind.class));
+    Kind kind = Kind.of(task);
+    queues.computeIfAbsent(kind, unused -> new LinkedHashMap<>()).put(task.id(), task);
+    queues.forEach(
+        (other, queue) -> {
+          if (other != kind) {
+            queue.remove(task.id());
+          }
+        });
+    queues.values().removeIf(Map::isEmpty);
   }
 
-  void addForReplicas(ReplicatedSegment segment, DataRequest.ReplicaTask task) {
+  void addForReplicas(ReplicatedSegment segment, ReplicaTask task) {
     segment.replicas().forEach(replica -> add(replica, task));
   }
 
@@ -77,22 +100,27 @@ public final class ReplicaTaskQueues {
       return;
     }
     var shared = new SegmentId(segment.topic(), BELOW_ALL_NUMBERS);
-    if (!(pending.getOrDefault(replica, Map.of()).get(shared) instanceof DeleteCopy earlier
+    if (!(tasksOf(replica, Kind.DELETE).get(shared) instanceof DeleteCopy earlier
         && earlier.lowestKept() >= lowestKept)) {
       add(replica, new DeleteCopy(shared, lowestKept));
     }
   }
 
   /** A task that has been replaced meanwhile does not end its replacement. */
-  void finish(DiskId replica, DataRequest.ReplicaTask task) {
-    if (task.equals(pending.getOrDefault(replica, Map.of()).get(task.id()))) {
+  void finish(DiskId replica, ReplicaTask task) {
+    if (task.equals(tasksOf(replica, Kind.of(task)).get(task.id()))) {
       cancel(replica, task.id());
     }
   }
 
   void cancel(DiskId replica, SegmentId segment) {
-    Map<SegmentId, DataRequest.ReplicaTask> tasks = pending.get(replica);
-    if (tasks != null && tasks.remove(segment) != null && tasks.isEmpty()) {
+    var queues = pending.get(replica);
+    if (queues == null) {
+      return;
+    }
+    queues.values().forEach(queue -> queue.remove(segment));
+    queues.values().removeIf(Map::isEmpty);
+    if (queues.isEmpty()) {
       pending.remove(replica);
     }
   }
@@ -104,23 +132,27 @@ public final class ReplicaTaskQueues {
   /** Replaces all tasks for a topic by one for each replica concerned: to delete all its copies. */
   void deleteTopic(TopicId topic, Stream<DiskId> disks) {
     DeleteCopy everything = new DeleteCopy(new SegmentId(topic, Long.MAX_VALUE), Long.MAX_VALUE);
-    pending
-        .values()
-        .forEach(
-            tasks -> {
-              if (tasks.keySet().removeIf(segment -> segment.topic().equals(topic))) {
-                tasks.put(everything.id(), everything);
-              }
-            });
+    for (DiskId replica : replicasWithTasks()) {
+      boolean concerned = false;
+      for (Map<SegmentId, ReplicaTask> queue : queuesOf(replica).values()) {
+        concerned |= queue.keySet().removeIf(segment -> segment.topic().equals(topic));
+      }
+      if (concerned) {
+        add(replica, everything);
+      }
+    }
     // Sorted, since the order of a page's dictionary may differ between replicas.
     disks.sorted(Comparator.comparingLong(DiskId::value)).forEach(disk -> add(disk, everything));
   }
 
   void save(Consumer<TopicSnapshotItem> out) {
-    pending.forEach(
-        (replica, tasks) ->
-            tasks
-                .values()
-                .forEach(task -> out.accept(new TopicSnapshotItem.PendingTask(replica, task))));
+    for (DiskId replica : pending.keySet()) {
+      tasksOf(replica)
+          .forEach(task -> out.accept(new TopicSnapshotItem.PendingTask(replica, task)));
+    }
+  }
+
+  private Map<Kind, Map<SegmentId, ReplicaTask>> queuesOf(DiskId replica) {
+    return pending.getOrDefault(replica, Map.of());
   }
 }
