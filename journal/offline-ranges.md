@@ -73,4 +73,5 @@ answers after all, that is used. A deletion does the same without being asked, s
 ## Not done
 
 An HTTP member that takes an uncommitted position in an offline range to another gateway cannot have it checked, and must fetch without that cursor.
-A sealed segment with no whole copy left stops its keys' readers until retention deletes it. A vnode that has lost its majority is not revived.
+Readers are not told of an active segment's revival, since nobody knows whether it lost anything. They are told of [a sealed segment's](bugs/44-lost-sealed-segment.md).
+A vnode that has lost its majority is not revived.

@@ -19,6 +19,7 @@ public interface Reader extends AutoCloseable {
 
   /**
    * Carries on from the oldest records that are kept, wherever retention has overtaken the reader.
+   * It also skips lost records that an operator has given up, once the reader has reached them.
    */
   CompletableFuture<Done> skipExpired();
 

@@ -107,6 +107,7 @@ final class RequiredRights {
       case TopicRequest.ClaimName claim -> Requirement.of(on(topic, PRODUCE));
       case TopicRequest.MarkStored mark -> Requirement.of(on(topic, PRODUCE));
       case TopicRequest.Resolve resolve -> Requirement.of(on(topic, CONSUME));
+      case TopicRequest.SkipMissing skip -> Requirement.of(on(topic, CONSUME));
       case TopicRequest.CheckAcknowledged check -> Requirement.of(on(topic, CONSUME));
       case TopicRequest.ReadOrphans read -> Requirement.of(on(topic, CONSUME));
       case TopicRequest.DescribeTopic describe -> Requirement.of(on(topic, DESCRIBE));

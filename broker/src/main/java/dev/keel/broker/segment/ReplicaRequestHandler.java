@@ -137,12 +137,13 @@ public final class ReplicaRequestHandler {
   }
 
   public void measureCopies(MeasureCopies request, Callback<MeasureCopies.Ends> done) {
-    Map<SegmentId, Long> ends = new LinkedHashMap<>();
+    var ends = new MeasureCopies.Ends(new LinkedHashMap<>(), new LinkedHashMap<>());
     for (SegmentId segment : request.segments()) {
       fence(segment);
-      ends.put(segment, store.damagedEnd(segment).orElse(store.end(segment)));
+      ends.intact().put(segment, store.end(segment));
+      ends.held().put(segment, store.damagedEnd(segment).orElse(store.end(segment)));
     }
-    store.afterFlush(() -> done.ok(new MeasureCopies.Ends(ends)));
+    store.afterFlush(() -> done.ok(ends));
   }
 
   /** A copy that was found damaged has restarted empty, so it is not confirmed. */

@@ -156,7 +156,7 @@ final class StatusReports {
     return revival.revived().stream()
         .map(
             range ->
-                "Revived range %s, keeping %s of its last segment. %s"
+                "Revived range %s, keeping %s of its offline segment. %s"
                     .formatted(
                         range.keys(),
                         ResultPrinter.count(range.keptRecords(), "record"),

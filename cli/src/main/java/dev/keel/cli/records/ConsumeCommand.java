@@ -116,7 +116,7 @@ public final class ConsumeCommand implements Runnable {
         }
         if (!skipExpired) {
           throw new CommandException(
-              "Retention has deleted records ahead of the cursor: add --skip-expired to carry on from the oldest.");
+              "Records ahead of the cursor have expired, or were lost and given up: add --skip-expired to carry on after them.");
         }
         source.skipExpired().join();
       }

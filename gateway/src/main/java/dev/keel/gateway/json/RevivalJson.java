@@ -12,6 +12,14 @@ public record RevivalJson(List<RevivalJson.RevivedRange> revived) {
       String keys, long keptRecords, @Nullable Long lastKeptTimestamp, String mayBeLost) {
     static RevivedRange of(Revival.Kept kept) {
       String keys = kept.keys().toString();
+      if (kept.lostRecords() > 0) {
+        return new RevivedRange(
+            keys,
+            kept.records(),
+            null,
+            "Records lost: %d, stamped up to %s. Readers are told when they get there."
+                .formatted(kept.lostRecords(), Instant.ofEpochMilli(kept.lastTimestampMillis())));
+      }
       if (kept.records() == 0) {
         return new RevivedRange(keys, 0, null, "Any records of its last segment are lost.");
       }

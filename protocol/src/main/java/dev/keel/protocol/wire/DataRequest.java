@@ -203,11 +203,17 @@ public sealed interface DataRequest<R> extends Request<R> {
   @Tag(130)
   record AuditCopy(SegmentId id) implements DataRequest<Done>, ReplicaTask {}
 
-  /** Fences a replica's copies of sealed segments, and asks where each ends, damaged or not. */
+  /** Fences a replica's copies of sealed segments, and asks where each ends. */
   @Tag(138)
   record MeasureCopies(List<SegmentId> segments)
       implements DataRequest<MeasureCopies.Ends>, BetweenBrokers {
-    public record Ends(Map<SegmentId, Long> bySegment) {}
+    /**
+     * The ends, by segment.
+     *
+     * @param held how far each copy reaches, with any damaged version
+     * @param intact how far it is known to be sound
+     */
+    public record Ends(Map<SegmentId, Long> held, Map<SegmentId, Long> intact) {}
   }
 
   /** Asks where a replica's copy ends, acknowledged or not. */

@@ -155,6 +155,10 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   @Tag(211)
   record Resolve(TopicName topic, StartPosition start) implements TopicRequest<ResolvedStart> {}
 
+  /** Moves positions over the records that retention has deleted, or an operator has given up. */
+  @Tag(270)
+  record SkipMissing(TopicName topic, StepFunction from) implements TopicRequest<ResolvedStart> {}
+
   @Tag(212)
   record MeasureLag(TopicName topic, TopicId id, StepFunction from) implements TopicRequest<Lag> {
     /** A group reads a topic that has been made again from its beginning. */

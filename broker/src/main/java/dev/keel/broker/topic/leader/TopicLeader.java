@@ -12,6 +12,7 @@ import dev.keel.broker.topic.placement.SegmentPlacer;
 import dev.keel.broker.topic.repair.DamagedCopyRepair;
 import dev.keel.broker.topic.repair.FollowerReplacement;
 import dev.keel.broker.topic.repair.IdleSegmentBalancer;
+import dev.keel.broker.topic.repair.LostSegments;
 import dev.keel.broker.topic.repair.NeededCopies;
 import dev.keel.broker.topic.repair.OrphanAudit;
 import dev.keel.broker.topic.repair.RemovedDiskCleanup;
@@ -26,6 +27,7 @@ import dev.keel.broker.topic.retention.ProducerExpiry;
 import dev.keel.broker.topic.retention.RetentionEnforcer;
 import dev.keel.broker.topic.seal.OfflineRangeRevival;
 import dev.keel.broker.topic.seal.SegmentSealer;
+import dev.keel.broker.topic.seal.TopicDeletion;
 import dev.keel.broker.topic.shape.AutoSplitMerge;
 import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.SealPlan;
@@ -33,8 +35,6 @@ import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
-import dev.keel.common.Outcome;
-import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.keys.KeyRange;
@@ -105,7 +105,9 @@ public final class TopicLeader {
   private final ProducerExpiry producerExpiry;
   private final NameClaims names;
   private final PermitRevoker revoker;
+  private final LostSegments lostSegments;
   private final OfflineRangeRevival revival;
+  private final TopicDeletion deletion;
   private final WriterBalancer writerBalancer;
   private final ReplicaCensus census;
   private final IdleSegmentBalancer idleBalancer;
@@ -144,7 +146,9 @@ public final class TopicLeader {
     this.producerExpiry = new ProducerExpiry(context);
     this.names = new NameClaims(context);
     this.revoker = new PermitRevoker(context, sealer);
-    this.revival = new OfflineRangeRevival(context, sealer);
+    this.lostSegments = new LostSegments(context, census);
+    this.revival = new OfflineRangeRevival(context, sealer, lostSegments::cut);
+    this.deletion = new TopicDeletion(context, sealer, revival);
     this.followerReplacement = new FollowerReplacement(context, placer, sealer);
     this.writerBalancer = new WriterBalancer(context, placer, sealer, followerReplacement);
     this.surplusCopies = new SurplusCopyRemover(context, census);
@@ -224,9 +228,8 @@ public final class TopicLeader {
   }
 
   public List<String> offlineTopics() {
-    ClusterMap map = context.map();
     return context.topics().all().stream()
-        .filter(topic -> topic.hasOfflineRange(map))
+        .filter(this::isOffline)
         .map(topic -> topic.name().value())
         .toList();
   }
@@ -296,6 +299,11 @@ public final class TopicLeader {
               resolve.topic(),
               done,
               topic -> positionResolver.resolve(topic, resolve.start(), resolve.replyTo(done)));
+      case TopicRequest.SkipMissing skip ->
+          withTopic(
+              skip.topic(),
+              done,
+              topic -> positionResolver.skipMissing(topic, skip.from(), skip.replyTo(done)));
       case MeasureLag lag ->
           withTopic(
               lag.topic(),
@@ -358,36 +366,25 @@ public final class TopicLeader {
                           Gather.<ActiveRange, AcknowledgedEnd>each(
                               List.copyOf(topic.ranges()),
                               (range, told) -> opener.progress(topic, range, told),
-                              results -> done.ok(topic.describe(context.map())));
+                              results -> done.ok(describe(topic)));
                         })));
   }
 
-  /**
-   * The segments are sealed first, so that no writer acknowledges anything once the topic is gone.
-   */
   private void delete(DeleteTopic request, Callback<Done> done) {
-    Callback.<Topic>of(
-            topic -> {
-              if (topic.hasOfflineRange(context.map())) {
-                Callback<Done> rest =
-                    Callback.of(
-                        done::ok, failure -> done.fail(failure.withOutcome(Outcome.UNKNOWN)));
-                revival.reviveForDeletion(
-                    topic, done.delegateFailure(revived -> delete(request, rest)));
-              } else {
-                sealer.replace(
-                    topic,
-                    SealPlan.DELETE,
-                    SealReason.DELETION,
-                    done.delegateFailure(changed -> delete(request, done)));
-              }
-            },
-            gone -> done.ok(Done.DONE))
+    Callback.<Topic>of(topic -> deletion.delete(topic.id(), done), gone -> done.ok(Done.DONE))
         .complete(context.topics().find(request.topic(), request.id()));
   }
 
+  private TopicDescription describe(Topic topic) {
+    return topic.describe(context.map(), lostSegments.of(topic));
+  }
+
+  private boolean isOffline(Topic topic) {
+    return topic.hasOfflineRange(context.map()) || lostSegments.anyOf(topic);
+  }
+
   private void describe(TopicName name, Callback<TopicDescription> done) {
-    done.complete(context.topics().find(name).map(topic -> topic.describe(context.map())));
+    done.complete(context.topics().find(name).map(this::describe));
   }
 
   private TopicHit hitOf(Topic topic) {
@@ -398,7 +395,7 @@ public final class TopicLeader {
         topic.sealedSegments().bytes(),
         topic.settings().retentionMillis(),
         topic.settings().retentionBytes(),
-        topic.hasOfflineRange(context.map()));
+        isOffline(topic));
   }
 
   private void split(Split request, Callback<TopicDescription> done) {
@@ -410,7 +407,7 @@ public final class TopicLeader {
           ActiveRange range = topic.rangeAt(request.range().from());
           KeyRange present = range.keys();
           if (!present.contains(request.range())) {
-            done.ok(topic.describe(context.map()));
+            done.ok(describe(topic));
           } else if (range.layoutVersion() > request.layoutVersion()) {
             done.fail(LAYOUT_CHANGED);
           } else if (present.width() == 1) {
@@ -434,7 +431,7 @@ public final class TopicLeader {
         topic -> {
           List<ActiveRange> pieces = topic.rangesOver(request.range().from(), request.range().to());
           if (pieces.size() == 1) {
-            done.ok(topic.describe(context.map()));
+            done.ok(describe(topic));
           } else if (pieces.stream()
               .anyMatch(piece -> piece.layoutVersion() > request.layoutVersion())) {
             done.fail(LAYOUT_CHANGED);
@@ -486,6 +483,7 @@ public final class TopicLeader {
   private void runRound() {
     taskRunner.newRound();
     orphans.runRound();
+    deletion.runRound();
     retention.runRound();
     producerExpiry.runRound();
     autoSplitMerge.runRound();
@@ -505,6 +503,7 @@ public final class TopicLeader {
     rereplicator.runRound(ClusterFitness.afterDrains(context));
     removedDiskCleanup.runRound(clusterFitness);
     surplusCopies.runRound(clusterFitness);
+    lostSegments.runRound();
   }
 
   private void onReplicaTaskDone() {

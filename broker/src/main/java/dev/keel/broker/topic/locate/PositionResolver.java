@@ -60,6 +60,12 @@ public final class PositionResolver {
     }
   }
 
+  public void skipMissing(Topic topic, StepFunction from, Callback<ResolvedStart> done) {
+    done.complete(
+        DecodedCursor.bounded(from)
+            .map(cursor -> new ResolvedStart(topic.layout(), topic.skipMissing(cursor))));
+  }
+
   /** Asks only the writers whose segments a position is in, so other ranges may be unavailable. */
   public void checkAcknowledged(Topic topic, StepFunction positions, Callback<Done> done) {
     if (DecodedCursor.bounded(positions) instanceof Result.Failed<StepFunction>(var refusal)) {
@@ -104,7 +110,7 @@ public final class PositionResolver {
 
   private void lag(
       Topic topic, StepFunction cursor, StepFunction tail, boolean estimated, Callback<Lag> done) {
-    StepFunction from = cursor.raisedTo(topic.floor());
+    StepFunction from = topic.skipMissing(cursor);
     double records = topic.sealedSegments().recordsAhead(from);
     for (ActiveRange range : topic.ranges()) {
       records += range.segment().recordsAhead(from, tail.at(range.keys().from()));
@@ -192,7 +198,8 @@ public final class PositionResolver {
         time,
         done.delegateFailure(
             tail -> {
-              StepFunction from = topic.floor().max(topic.sealedSegments().endsBefore(time));
+              StepFunction from =
+                  topic.skipMissing(topic.floor().max(topic.sealedSegments().endsBefore(time)));
 
               forEachLocation(
                   topic,
@@ -203,7 +210,13 @@ public final class PositionResolver {
                           time,
                           location.isActive() ? tail.at(location.range().from()) : location.end(),
                           found),
-                  done.<List<StepFunction>>delegateFailure(parts -> done.ok(join(parts))));
+                  done.<List<StepFunction>>delegateFailure(
+                      parts ->
+                          done.ok(
+                              topic
+                                  .gaps()
+                                  .keepAhead(topic.skipMissing(join(parts)), time)
+                                  .max(topic.floor()))));
             }));
   }
 

@@ -117,7 +117,7 @@ public final class OrphanAudit {
           .call(
               holder,
               new DataRequest.MeasureCopies(tails.stream().map(PossibleTail::segment).toList()),
-              finished.delegateFailure(ends -> judge(holder, tails, ends.bySegment(), finished)));
+              finished.delegateFailure(ends -> judge(holder, tails, ends.held(), finished)));
     }
   }
 

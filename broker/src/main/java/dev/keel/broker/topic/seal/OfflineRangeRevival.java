@@ -3,6 +3,7 @@ package dev.keel.broker.topic.seal;
 import dev.keel.broker.monitoring.SealReason;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.state.ActiveRange;
+import dev.keel.broker.topic.state.Gap;
 import dev.keel.broker.topic.state.SealedSegment;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicCommand;
@@ -31,10 +32,18 @@ import java.util.stream.Stream;
  * successor starts at {@link Segment#positionLimit}, so no position is ever given to two records.
  */
 public final class OfflineRangeRevival {
+  /** Shortens those of a topic's sealed segments that have no whole copy left. */
+  public interface SealedSegmentCutter {
+    void cut(Topic topic, List<SegmentId> segments, Callback<Done> done);
+  }
+
   private final TopicContext context;
   private final SegmentSealer sealer;
+  private final SealedSegmentCutter cutter;
 
-  public OfflineRangeRevival(TopicContext context, SegmentSealer sealer) {
+  public OfflineRangeRevival(
+      TopicContext context, SegmentSealer sealer, SealedSegmentCutter cutter) {
+    this.cutter = cutter;
     this.context = context;
     this.sealer = sealer;
   }
@@ -65,7 +74,9 @@ public final class OfflineRangeRevival {
             .flatMap(range -> topic.rangeOf(range.segment()).stream())
             .distinct()
             .toList();
-    if (named.isEmpty()
+    if (named.stream().anyMatch(range -> !range.segment().topic().equals(topic.id()))) {
+      done.refuse(ErrorCode.BAD_REQUEST, "A revival may name only its own topic's segments.");
+    } else if (named.isEmpty()
         || active.stream().anyMatch(range -> !range.reviving() && !isOffline(range))) {
       done.refuse(
           ErrorCode.CONFLICT,
@@ -78,7 +89,11 @@ public final class OfflineRangeRevival {
               .filter(range -> range.survivors().isEmpty())
               .map(OfflineRange::segment)
               .toList();
-      endAll(topic, active, givenUp, done.delegateFailure(ended -> done.ok(keptOf(named))));
+      Callback<Done> ended = done.delegateFailure(all -> done.ok(keptOf(topic, named)));
+      cutter.cut(
+          topic,
+          named.stream().map(OfflineRange::segment).toList(),
+          done.delegateFailure(cut -> endAll(topic, active, givenUp, false, ended)));
     }
   }
 
@@ -96,7 +111,7 @@ public final class OfflineRangeRevival {
               + topic.name()
               + "' has lost all its replicas: revive the topic first.");
     } else {
-      endAll(topic, offline, List.of(), done);
+      endAll(topic, offline, List.of(), true, done);
     }
   }
 
@@ -105,40 +120,52 @@ public final class OfflineRangeRevival {
    * {@code givenUp}: the ranges that the operator knew to have no survivor.
    */
   private void endAll(
-      Topic topic, List<ActiveRange> ranges, List<SegmentId> givenUp, Callback<Done> done) {
+      Topic topic,
+      List<ActiveRange> ranges,
+      List<SegmentId> givenUp,
+      boolean forDeletion,
+      Callback<Done> done) {
     Gather.<ActiveRange, Done>all(
         ranges,
-        (range, ended) -> end(topic, range, givenUp.contains(range.id()), ended),
+        (range, ended) -> end(topic, range, givenUp.contains(range.id()), forDeletion, ended),
         Callback.of(
             all -> done.ok(Done.DONE), failure -> done.fail(failure.withOutcome(Outcome.UNKNOWN))));
   }
 
-  private void end(Topic topic, ActiveRange ending, boolean givenUp, Callback<Done> done) {
+  private void end(
+      Topic topic, ActiveRange ending, boolean givenUp, boolean forDeletion, Callback<Done> done) {
     ActiveRange range = topic.rangeAt(ending.keys().from());
-    Callback<Done> again = done.delegateFailure(changed -> end(topic, ending, givenUp, done));
+    Callback<Done> again =
+        done.delegateFailure(changed -> end(topic, ending, givenUp, forDeletion, done));
     if (!context.topics().isActive(topic, ending)) {
       done.ok(Done.DONE);
     } else if (range.sealing() != null
         && !range.reviving()
         && (givenUp || sealer.hasFencedAReplicaOf(range))) {
-      context.leadership().propose(new TopicCommand.AllowRevival(topic.name(), range.id()), again);
+      context
+          .leadership()
+          .propose(new TopicCommand.AllowRevival(topic.name(), range.id(), forDeletion), again);
     } else {
       sealer.roll(topic, range, SealReason.REVIVAL, again);
     }
   }
 
   /** Reads the result from the sealed segments, so that a retried request gets the same reply. */
-  private Revival keptOf(List<OfflineRange> ranges) {
+  private Revival keptOf(Topic topic, List<OfflineRange> ranges) {
     List<Revival.Kept> kept = new ArrayList<>();
     for (OfflineRange range : ranges) {
       SealedSegment sealed = context.topics().sealed(range.segment());
-      kept.add(
-          sealed == null
-              ? new Revival.Kept(range.keys(), 0, 0)
-              : new Revival.Kept(
-                  range.keys(),
-                  sealed.end() - sealed.segment().start(),
-                  sealed.lastTimestampMillis()));
+      long records = sealed == null ? 0 : sealed.end() - sealed.segment().start();
+      Gap gap = topic.gaps().of(range.segment());
+      if (gap != null) {
+        kept.add(
+            new Revival.Kept(
+                range.keys(), records, gap.lastTimestampMillis(), gap.to() - gap.from()));
+      } else {
+        kept.add(
+            new Revival.Kept(
+                range.keys(), records, sealed == null ? 0 : sealed.lastTimestampMillis()));
+      }
     }
     return new Revival(kept);
   }

@@ -48,6 +48,13 @@ public record SealedSegment(
     return new SealedSegment(segment, end, bytes, credible, millis, replicas);
   }
 
+  /** Its size is estimated, and its last timestamp becomes an upper bound. */
+  SealedSegment cutAt(long newEnd) {
+    double share = (double) (newEnd - segment.start()) / (end - segment.start());
+    return new SealedSegment(
+        segment, newEnd, (long) (bytes * share), lastTimestampMillis, sealedByMillis, replicas);
+  }
+
   SealedSegment with(DiskId added) {
     return on(Stream.concat(replicas.stream(), Stream.of(added)).distinct());
   }

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toList;
 import dev.keel.common.Done;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.wire.DataRequest;
 import java.util.Collection;
@@ -16,7 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 
-/** Applies the commands that change sealed segments' dates and replicas. */
+/** Applies the commands that change sealed segments' dates, ends and replicas. */
 final class SealedSegmentEditor {
   private final TopicStateMachine topics;
   private final ReplicaTaskQueues replicaTasks;
@@ -83,6 +84,38 @@ final class SealedSegmentEditor {
       }
     }
     return Result.ok(Done.DONE);
+  }
+
+  Result<Done> cut(TopicCommand.CutSegments cut) {
+    Topic topic = topics.find(cut.topic());
+    if (topic != null) {
+      topic
+          .sealedSegments()
+          .edit(
+              cut.ends().keySet(),
+              whole -> cut(topic, whole, requireNonNull(cut.ends().get(whole.id()))));
+    }
+    return Result.ok(Done.DONE);
+  }
+
+  /** What any replica turns out to have beyond the new end is an orphaned tail. */
+  private Optional<SealedSegment> cut(Topic topic, SealedSegment whole, long copyEnd) {
+    if (copyEnd >= whole.end()) {
+      return Optional.of(whole);
+    }
+    Segment segment = whole.segment();
+    long end = Math.max(segment.start(), copyEnd);
+    topic
+        .gaps()
+        .add(new Gap(whole.id(), segment.keys(), end, whole.end(), whole.lastTimestampMillis()));
+    Optional<SealedSegment> kept =
+        end > segment.start() ? Optional.of(whole.cutAt(end)) : Optional.empty();
+    for (DiskId replica : whole.replicas()) {
+      topics.tails().put(new PossibleTail(whole.id(), replica, end, List.of()));
+      replicaTasks.cancel(replica, whole.id());
+    }
+    kept.ifPresent(shorter -> replicaTasks.addForReplicas(shorter, shorter.completeCopy()));
+    return kept;
   }
 
   Result<Done> date(TopicCommand.DateSegments date) {

@@ -49,12 +49,14 @@ public final class Topic {
   private final SealedSegmentIndex sealedSegments;
   private final ProducerTable producers = new ProducerTable();
   private final NavigableSet<Long> boundaries;
+  private final Gaps gaps = new Gaps();
   private TopicSettings settings;
   private long settingsVersion;
   private long layoutVersion;
   private long nextNumber;
   private StepFunction floor;
   private long splits;
+  private boolean mustBeDeleted;
 
   Topic(TopicSnapshotItem.TopicHeader topicHeader, MetadataSettings packing) {
     this.name = topicHeader.name();
@@ -106,6 +108,27 @@ public final class Topic {
     return producers;
   }
 
+  public Gaps gaps() {
+    return gaps;
+  }
+
+  /** Whether records were given up in order to delete it, so that every leader must go on. */
+  public boolean mustBeDeleted() {
+    return mustBeDeleted;
+  }
+
+  void markForDeletion() {
+    mustBeDeleted = true;
+  }
+
+  /** Moves a cursor over what retention has deleted, and over the gaps that it has reached. */
+  public StepFunction skipMissing(StepFunction cursor) {
+    StepFunction from = cursor.raisedTo(floor);
+    return gaps.all().isEmpty()
+        ? from
+        : from.max(gaps.endsReachedBy(from, sealedSegments.next(from)));
+  }
+
   public Collection<ActiveRange> ranges() {
     return Collections.unmodifiableCollection(ranges.values());
   }
@@ -132,7 +155,7 @@ public final class Topic {
         name, id, layoutVersion, ranges.values().stream().map(ActiveRange::keys).toList());
   }
 
-  public TopicDescription describe(ClusterMap map) {
+  public TopicDescription describe(ClusterMap map, List<OfflineRange> lostSegments) {
     List<Segment> active = ranges.values().stream().map(ActiveRange::segment).toList();
     List<OfflineRange> offline =
         ranges.values().stream()
@@ -149,7 +172,7 @@ public final class Topic {
         sealedSegments.count(),
         sealedSegments.bytes(),
         splits,
-        offline);
+        Stream.concat(offline.stream(), lostSegments.stream()).toList());
   }
 
   /**
@@ -163,12 +186,20 @@ public final class Topic {
               + name
               + "' that the cursor had not reached: skip what has expired to carry on from the oldest.");
     }
+    List<NextSegmentSearch.Found> nextSealed = sealedSegments.next(from);
+    if (!gaps.endsReachedBy(from, nextSealed).isEmpty()) {
+      return Result.refused(
+          ErrorCode.CURSOR_EXPIRED,
+          "The next records of '"
+              + name
+              + "' were lost with their brokers, and an operator has given them up: skip what has expired to carry on after them.");
+    }
     // An active segment is served by its writer alone, and a sealed one by any replica.
     record Next(Segment segment, long end, List<DiskId> sources) {}
     Map<Next, StepFunction.Builder> keys = new LinkedHashMap<>();
     Function<Next, StepFunction.Builder> keysOf =
         next -> keys.computeIfAbsent(next, unused -> new StepFunction.Builder());
-    for (NextSegmentSearch.Found found : sealedSegments.next(from)) {
+    for (NextSegmentSearch.Found found : nextSealed) {
       long low = found.from();
       long high = found.to();
       SealedSegment next = found.next();
@@ -225,7 +256,6 @@ public final class Topic {
 
   /** Returns the segments that were still there. */
   List<SealedSegment> expire(List<SegmentId> segments, StepFunction raised) {
-    floor = floor.max(raised);
     List<SealedSegment> gone = new ArrayList<>();
     sealedSegments.edit(
         segments,
@@ -233,6 +263,7 @@ public final class Topic {
           gone.add(old);
           return Optional.empty();
         });
+    floor = gaps.expireWith(gone, floor.max(raised));
     return gone;
   }
 
@@ -270,5 +301,9 @@ public final class Topic {
     ranges.values().forEach(range -> out.accept(new TopicSnapshotItem.Active(name, range)));
     out.accept(new TopicSnapshotItem.Producers(name, producers.save()));
     sealedSegments.save(name, out);
+    gaps.all().forEach(gap -> out.accept(new TopicSnapshotItem.Lost(name, gap)));
+    if (mustBeDeleted) {
+      out.accept(new TopicSnapshotItem.MustBeDeleted(name));
+    }
   }
 }

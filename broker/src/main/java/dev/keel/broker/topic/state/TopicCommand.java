@@ -124,14 +124,23 @@ public sealed interface TopicCommand {
   @Tag(12)
   record MarkCopyIncomplete(DiskId replica, List<SegmentId> segments) implements TopicCommand {}
 
-  /** Lets the seal of a segment, which must have begun, end without a majority of its replicas. */
+  /**
+   * Lets the seal of a segment, which must have begun, end without a majority of its replicas.
+   *
+   * @param forDeletion whether the loss is accepted only since the topic is to be deleted
+   */
   @Tag(13)
-  record AllowRevival(TopicName topic, SegmentId segment) implements TopicCommand {}
+  record AllowRevival(TopicName topic, SegmentId segment, boolean forDeletion)
+      implements TopicCommand {}
 
   /** Turns the merge of these segments, which is under way, into a roll of each. */
   @Tag(14)
   record CancelMerge(TopicName topic, List<SegmentId> segments, SealPlan plan)
       implements TopicCommand {}
+
+  /** Shortens these sealed segments to the ends of their longest surviving copies. */
+  @Tag(23)
+  record CutSegments(TopicId topic, Map<SegmentId, Long> ends) implements TopicCommand {}
 
   /** Removes a disk from the replicas of these sealed segments. */
   @Tag(20)

@@ -38,6 +38,12 @@ public sealed interface TopicSnapshotItem {
   @Tag(5)
   record Tail(PossibleTail tail) implements TopicSnapshotItem {}
 
+  @Tag(9)
+  record Lost(TopicName topic, Gap gap) implements TopicSnapshotItem {}
+
+  @Tag(10)
+  record MustBeDeleted(TopicName topic) implements TopicSnapshotItem {}
+
   @Tag(6)
   record PendingTask(DiskId replica, DataRequest.ReplicaTask task) implements TopicSnapshotItem {}
 

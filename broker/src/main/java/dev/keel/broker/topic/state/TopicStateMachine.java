@@ -166,7 +166,7 @@ public final class TopicStateMachine {
       case TopicCommand.FinishSeal finish ->
           find(finish.topic()).then(topic -> finishSeal(topic, finish));
       case TopicCommand.AllowRevival allow ->
-          find(allow.topic()).then(topic -> allowRevival(topic, allow.segment()));
+          find(allow.topic()).then(topic -> allowRevival(topic, allow));
       case TopicCommand.CancelMerge cancel ->
           find(cancel.topic()).then(topic -> cancelMerge(topic, cancel));
       case TopicCommand.ReplaceFollower replaceFollower -> replaceFollower(replaceFollower);
@@ -181,6 +181,7 @@ public final class TopicStateMachine {
         producerTables().forEach(table -> table.age(now));
         yield APPLIED;
       }
+      case TopicCommand.CutSegments cut -> editor.cut(cut);
       case TopicCommand.DateSegments date -> editor.date(date);
       case TopicCommand.Expire expire -> expire(expire);
       case TopicCommand.AddReplicas add -> editor.addReplicas(add);
@@ -333,12 +334,15 @@ public final class TopicStateMachine {
     return APPLIED;
   }
 
-  private static Result<Done> allowRevival(Topic topic, SegmentId segment) {
-    ActiveRange range = topic.rangeOf(segment).orElse(null);
+  private static Result<Done> allowRevival(Topic topic, TopicCommand.AllowRevival allow) {
+    ActiveRange range = topic.rangeOf(allow.segment()).orElse(null);
     if (range == null || range.sealing() == null) {
       return STALE_COMMAND;
     }
     topic.put(range.revived());
+    if (allow.forDeletion()) {
+      topic.markForDeletion();
+    }
     return APPLIED;
   }
 
@@ -493,6 +497,10 @@ public final class TopicStateMachine {
           requireNonNull(byName.get(topic)).sealedSegments().restorePage(page);
       case TopicSnapshotItem.RecentlySealed(TopicName topic, Bytes page) ->
           requireNonNull(byName.get(topic)).sealedSegments().restoreRecent(page);
+      case TopicSnapshotItem.Lost(TopicName topic, Gap gap) ->
+          requireNonNull(byName.get(topic)).gaps().add(gap);
+      case TopicSnapshotItem.MustBeDeleted(TopicName topic) ->
+          requireNonNull(byName.get(topic)).markForDeletion();
       case TopicSnapshotItem.Tail(PossibleTail tail) -> tails.put(tail);
       case TopicSnapshotItem.PendingTask pendingTask ->
           replicaTasks.add(pendingTask.replica(), pendingTask.task());

@@ -30,6 +30,7 @@ import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.Lag;
+import dev.keel.protocol.topic.OfflineRange;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.Revival;
 import dev.keel.protocol.topic.TopicActivity;
@@ -275,8 +276,22 @@ public final class ClusterAdmin {
    * if no range is offline.
    */
   public CompletableFuture<Revival> reviveTopic(String topic) {
-    return describeTopic(topic)
-        .thenCompose(found -> call(new Revive(found.name(), found.id(), found.offline())));
+    return describeTopic(topic).thenCompose(found -> revive(found, found.offline()));
+  }
+
+  /** A description lists only so many lost segments, so this goes on while it finds new ones. */
+  private CompletableFuture<Revival> revive(TopicDescription topic, List<OfflineRange> ranges) {
+    CompletableFuture<Revival> first = call(new Revive(topic.name(), topic.id(), ranges));
+    return ranges.size() < OfflineRange.MAX_SEALED_LISTED
+        ? first
+        : first.thenCompose(
+            done ->
+                describeTopic(topic.name().value())
+                    .thenCompose(
+                        next ->
+                            next.offline().isEmpty() || next.offline().equals(ranges)
+                                ? CompletableFuture.completedFuture(done)
+                                : revive(topic, next.offline()).thenApply(done::plus)));
   }
 
   /**

@@ -6,7 +6,6 @@ import dev.keel.client.internal.session.ClientSession;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cursor.DecodedCursor;
-import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
@@ -18,7 +17,7 @@ import dev.keel.protocol.topic.ResolvedStart;
 import dev.keel.protocol.topic.TopicLayout;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.Notice;
-import dev.keel.protocol.wire.TopicRequest.Resolve;
+import dev.keel.protocol.wire.TopicRequest.SkipMissing;
 import dev.keel.runtime.DeadlineTimer;
 import dev.keel.runtime.Deferred;
 import dev.keel.runtime.Loop;
@@ -187,7 +186,8 @@ public final class PollDispatcher {
     Gather.<TopicFetcher, ResolvedStart>all(
         fetchBuffer.fetchers(),
         (fetcher, resolved) ->
-            session.call(new Resolve(fetcher.topic(), StartPosition.EARLIEST), resolved),
+            session.call(
+                new SkipMissing(fetcher.topic(), fetcher.consumedPosition().positions()), resolved),
         done.delegateFailure(
             resolvedStarts -> {
               resolvedStarts.forEach(this::skipTo);

@@ -184,6 +184,7 @@ class KeelProtocolAccessTest {
         row(new TopicRequest.ClaimName(TOPIC, null, new ProducerId(2), 1, true), topic(PRODUCE)),
         row(new TopicRequest.MarkStored(TOPIC, new ProducerId(2), 0, 1), topic(PRODUCE)),
         row(new TopicRequest.Resolve(TOPIC, StartPosition.EARLIEST), topic(CONSUME)),
+        row(new TopicRequest.SkipMissing(TOPIC, StepFunction.ZERO), topic(CONSUME)),
         row(new TopicRequest.CheckAcknowledged(TOPIC, NO_TOPIC, StepFunction.ZERO), topic(CONSUME)),
         row(new TopicRequest.ReadOrphans(tail, 0), topic(CONSUME)),
         row(new TopicRequest.DescribeTopic(TOPIC), topic(DESCRIBE)),

@@ -14,7 +14,6 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.simulator.World;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,7 +51,6 @@ class UnreadableSealedSegmentTest {
   /** If the third replica was up, and so has a whole copy, it passes. */
   @ParameterizedTest(name = "third replica down: {0}")
   @ValueSource(booleans = {false, true})
-  @ExpectedToFail(bug = 44, with = "does not answer", cases = 2)
   void theOperatorCanLetAGroupGoOnToTheLaterRecords(boolean thirdWasDown) {
     cluster.publish(topic, "a1");
     cluster.await(cluster.await(join()).leave());

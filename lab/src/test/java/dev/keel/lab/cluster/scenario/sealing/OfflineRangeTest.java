@@ -14,6 +14,7 @@ import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.cluster.ClusterMap;
@@ -265,6 +266,24 @@ class OfflineRangeTest {
         .contains(new Revival.Kept(segment.keys(), 0, 0));
     cluster.publish(topic, "a2");
     assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a2");
+  }
+
+  @Test
+  void aDeletionThatHasGivenUpRecordsIsFinishedThoughItsCallerAndItsLeaderDie() {
+    publishWithoutTheSurvivor();
+    lose(doomed);
+    var waiting = cluster.client().producer().send(topic, "a", "a4");
+    cluster.runFor(A_WHILE);
+    assertThat(waiting).isNotDone();
+    SimBroker leader = cluster.leaderFor(topic);
+    SimClient caller = cluster.newClient();
+
+    var unused = caller.keel().clusterAdmin().deleteTopic(topic);
+    cluster.runFor(Duration.ofMillis(30));
+    caller.machine().kill();
+    leader.restart();
+
+    cluster.awaitAnswer(admin::listTopics, names -> !names.contains(topic));
   }
 
   /** All three replicas have a1, and only the doomed have a2 and a3. */

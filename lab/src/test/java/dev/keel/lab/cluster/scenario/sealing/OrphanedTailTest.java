@@ -275,8 +275,7 @@ class OrphanedTailTest {
   void norIfAPeerIsLostBeforeTheAudit(boolean peerHasRestarted) {
     cluster.publish("arrivals", "a1");
     cluster.runFor(WHILE);
-    cluster.world().cut(writer.machine(), follower.machine());
-    cluster.world().cut(writer.machine(), bystander.machine());
+    cluster.isolate(writer);
     var unacknowledged = peer.produce(segment, 0, 1, "a2");
     cluster.runFor(Duration.ofMillis(100));
     assertThat(unacknowledged).isNotDone();
@@ -284,8 +283,9 @@ class OrphanedTailTest {
     if (peerHasRestarted) {
       follower.restart();
     }
-    cluster.world().heal();
     cluster.publish("arrivals", "a3");
+    cluster.world().heal();
+    assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsExactly("a1", "a3");
     follower.machine().wipe();
     follower.start();
     cluster.runFor(WHILE);

@@ -1,0 +1,11 @@
+# 44. A sealed segment with no whole copy blocked its keys for good
+
+**Showed:** polls failed with `UNAVAILABLE` at that segment, the status listed nothing, and `topic revive` was refused.
+
+**Cause:** The status and the revival knew only active segments.
+
+**Fix:** `LostSegments` lists such a segment as offline, once each replica that serves has said that its copy is short. A revival shortens it to the longest of those, and records the gap. A look-up that reaches a gap is refused with `CURSOR_EXPIRED`, and `skipExpired` passes only the gaps that the reader has reached. What a lost broker brings back later is an orphaned tail.
+
+**Test:** `LostSealedSegmentTest` and `UnreadableSealedSegmentTest`.
+
+**Cost:** a request (`SkipMissing`), a Raft command and a snapshot item. A gap stays in the metadata until retention passes it, and each look-up in its topic scans the gaps.
