@@ -4,8 +4,8 @@
 
 **Cause:** The client had no session timeout of its own. It handed out its whole buffer until a coordinator said `UNKNOWN_MEMBER`.
 
-**Fix:** `MemberSession` notes when its last answered heartbeat or sync was sent. From 8 s after that, polls give no record and a subscription begins no handler, until the coordinator answers again. That is under the 8.5 s which a new coordinator allows. It is a timeout, so it is no fence: commits remain that.
+**Fix:** `MemberSession` notes when its last answered heartbeat or sync was sent. From 8 s after that, polls give no record and a subscription begins no handler, until the coordinator answers again. That is under the 8.5 s which a new coordinator allows. Python and Node have no buffer, but a delivery can wait for a frozen process: they confirm the session before they hand out a late one. It is a timeout, so it is no fence: commits remain that.
 
-**Test:** `CutOffSubscriberTest`.
+**Test:** `CutOffSubscriberTest`, `test_progress.py` and `progress.test.js`.
 
 **Cost:** A member whose coordinator does not answer for 6 to 8 s gets no records meanwhile, even by permit.

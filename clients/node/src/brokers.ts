@@ -5,6 +5,7 @@ import { Client as Channel, connectivityState, credentials } from "@grpc/grpc-js
 import { authorization } from "./access.js";
 import { Call, type Method } from "./call.js";
 import { afterUnknownAttempt, KeelError, type Outcome } from "./errors.js";
+import { Watchdog } from "./watchdog.js";
 
 /** A frozen broker accepts a connection, and never completes the HTTP/2 handshake. */
 const CONNECT_TIMEOUT_MS = 3000;
@@ -12,15 +13,18 @@ const CONNECT_TIMEOUT_MS = 3000;
 const CHANNEL_OPTIONS = {
   "grpc.max_receive_message_length": 32 << 20,
   "grpc.max_reconnect_backoff_ms": 1000,
-  // Pings end the calls to a broker that is frozen or cut off, well within a member's session.
+  "grpc.use_local_subchannel_pool": 1,
+  // Pings end the calls on a dead connection, well within a member's session.
   "grpc.keepalive_time_ms": 2000,
   "grpc.keepalive_timeout_ms": 3000,
-  "grpc-node.flow_control_window": 4 << 20,
+  // A ping's answer waits behind this much of a page, which must cross a slow link in that time.
+  "grpc-node.flow_control_window": 128 << 10,
 };
 
 /** Sends all calls to one broker, and moves to the next when that one fails. */
 export class Brokers {
   readonly #channels: Channel[];
+  readonly #watchdog: Watchdog;
   readonly #timeoutMs: number;
   #current: number;
   #closed = false;
@@ -28,13 +32,19 @@ export class Brokers {
   constructor(addresses: string[], timeoutMs: number, tlsCa?: string, token?: string) {
     const options = { ...CHANNEL_OPTIONS, interceptors: authorization(token) };
     const security = tlsCa ? trusting(tlsCa) : credentials.createInsecure();
-    this.#channels = addresses.map((address) => new Channel(address, security, options));
+    const dial = (broker: number) => new Channel(addresses[broker], security, options);
+    this.#channels = addresses.map((_, broker) => dial(broker));
+    this.#watchdog = new Watchdog(this.#channels, dial, (from, to) => this.#move(from, to));
     this.#current = randomInt(addresses.length);
     this.#timeoutMs = timeoutMs;
   }
 
   get closed(): boolean {
     return this.#closed;
+  }
+
+  open<Request, Response>(channel: Channel, method: Method<Request, Response>) {
+    return new Call(channel, method, this.#watchdog);
   }
 
   /** Gives the one response to a request. */
@@ -44,7 +54,7 @@ export class Brokers {
     stop?: AbortSignal,
   ): Promise<Response> {
     return this.retry((channel) => {
-      const call = new Call(channel, method);
+      const call = this.open(channel, method);
       call.send(request, true);
       return call.next();
     }, stop);
@@ -56,19 +66,19 @@ export class Brokers {
     const stopped = () => this.#closed || stop?.aborted;
     let outcome: Outcome = "refused";
     for (let pauseMs = 10; !stopped(); pauseMs = Math.min(2 * pauseMs, 500)) {
-      const index = this.#current;
+      const channel = this.#channels[this.#current];
       try {
-        await connect(this.#channels[index]);
+        await this.#connect(channel);
         if (!stopped()) {
-          return await attempt(this.#channels[index]);
+          return await attempt(channel);
         }
       } catch (error) {
         if (!(error instanceof KeelError && error.transient) || performance.now() > deadline) {
           throw outcome === "unknown" ? afterUnknownAttempt(error) : error;
         }
         outcome = error.outcome === "unknown" ? "unknown" : outcome;
-        if (this.#current === index && !stopped()) {
-          this.#current = (index + 1) % this.#channels.length;
+        if (!stopped()) {
+          this.moveOnFrom(channel);
         }
         await sleep(Math.random() * pauseMs);
       }
@@ -76,9 +86,39 @@ export class Brokers {
     throw new KeelError("CLOSED", outcome, "The client or the consumer is closed.");
   }
 
+  moveOnFrom(channel: Channel): void {
+    const failed = this.#channels.indexOf(channel);
+    this.#move(failed, (failed + 1) % this.#channels.length);
+  }
+
   close(): void {
     this.#closed = true;
     this.#channels.forEach((channel) => channel.close());
+  }
+
+  #move(failed: number, to: number): void {
+    if (this.#current === failed) {
+      this.#current = to;
+    }
+  }
+
+  async #connect(client: Channel): Promise<void> {
+    const { READY, IDLE, CONNECTING } = connectivityState;
+    const channel = client.getChannel();
+    let deadline = Date.now() + CONNECT_TIMEOUT_MS;
+    for (let state; (state = channel.getConnectivityState(true)) !== READY;) {
+      if ((state !== IDLE && state !== CONNECTING) || Date.now() >= deadline) {
+        const message = `No broker's gRPC port answers at ${channel.getTarget()}.`;
+        throw new KeelError("UNAVAILABLE", "refused", message);
+      }
+      let wake = () => {};
+      const changed = new Promise<void>((resolve) => (wake = resolve));
+      channel.watchConnectivityState(state, deadline, () => wake());
+      await this.#watchdog.watch(client, changed, () => {
+        deadline = 0;
+        wake();
+      });
+    }
   }
 }
 
@@ -88,17 +128,4 @@ function trusting(caFile: string) {
     throw new Error(`The file ${caFile} does not hold certificates in PEM.`);
   }
   return credentials.createSsl(roots);
-}
-
-async function connect(client: Channel): Promise<void> {
-  const { READY, IDLE, CONNECTING } = connectivityState;
-  const channel = client.getChannel();
-  const deadline = Date.now() + CONNECT_TIMEOUT_MS;
-  for (let state; (state = channel.getConnectivityState(true)) !== READY;) {
-    if ((state !== IDLE && state !== CONNECTING) || Date.now() >= deadline) {
-      const message = `No broker's gRPC port answers at ${channel.getTarget()}.`;
-      throw new KeelError("UNAVAILABLE", "refused", message);
-    }
-    await new Promise((changed) => channel.watchConnectivityState(state!, deadline, changed));
-  }
 }

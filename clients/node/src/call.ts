@@ -1,8 +1,9 @@
 import type { Client as Channel, ClientDuplexStream, ServiceError } from "@grpc/grpc-js";
-import { KeelError, type Outcome } from "./errors.js";
+import { KeelError, NoAnswer, type Outcome } from "./errors.js";
+import type { Watchdog } from "./watchdog.js";
 
-/** A broker answers within this time, beyond any wait that the request asks for. */
-const ANSWER_TIMEOUT_MS = 10_000;
+/** A broker answers within 10 s beyond any wait, and allows 30 s for a message's transfer. */
+const ANSWER_TIMEOUT_MS = 40_000;
 
 export interface Method<Request, Response> {
   path: string;
@@ -15,12 +16,15 @@ export class Call<Request, Response> {
   readonly #stream: ClientDuplexStream<Buffer, Response>;
   readonly #responses: AsyncIterator<Response>;
   readonly #method: Method<Request, Response>;
+  readonly #watchdog: Watchdog;
 
   constructor(
     readonly channel: Channel,
     method: Method<Request, Response>,
+    watchdog: Watchdog,
   ) {
     this.#method = method;
+    this.#watchdog = watchdog;
     const asIs = (bytes: Buffer) => bytes;
     this.#stream = channel.makeBidiStreamRequest(method.path, asIs, method.responseDeserialize);
     // `next` reports a failure. Without a listener, one that nobody waits for would end the process.
@@ -43,8 +47,8 @@ export class Call<Request, Response> {
 
   async next(waitMs = 0): Promise<Response> {
     const timeout = setTimeout(() => this.cancel(), waitMs + ANSWER_TIMEOUT_MS);
-    const response = await this.#responses
-      .next()
+    const response = await this.#watchdog
+      .watch(this.channel, this.#responses.next(), () => this.cancel())
       .catch((error: ServiceError) => Promise.reject(keelErrorOf(error)))
       .finally(() => clearTimeout(timeout));
     if (response.done) {
@@ -62,5 +66,5 @@ function keelErrorOf({ metadata, details }: ServiceError): KeelError {
   const [code] = metadata?.get("keel-code") ?? [];
   return code
     ? new KeelError(String(code), metadata.get("keel-outcome")[0] as Outcome, details)
-    : new KeelError("UNAVAILABLE", "unknown", `No broker answered: ${details}`);
+    : new NoAnswer(details);
 }

@@ -1,11 +1,11 @@
 import { Brokers } from "./brokers.js";
-import { Call } from "./call.js";
 import { Consumer, type ConsumerOptions } from "./consumer.js";
 import { hasCode, KeelError } from "./errors.js";
 import { Membership } from "./membership.js";
 import { Admin, Keel } from "./methods.js";
+import { Pace } from "./pace.js";
 import { Producer } from "./producer.js";
-import { type Batch, batchOf } from "./records.js";
+import { type Batch, batchOf, DEFAULT_PAGE_RECORDS } from "./records.js";
 
 const DEV_CLUSTER = "127.0.0.1:7500,127.0.0.1:7502,127.0.0.1:7504";
 
@@ -93,20 +93,26 @@ export class Client {
   /** Reads a topic outside any group, until the loop is left. A quiet second gives an empty batch. */
   async *read(topic: string, options: ReadOptions = {}): AsyncGenerator<Batch, void> {
     const request = { topic, start: textOf(options.start), skipExpired: options.skipExpired };
+    const pace = new Pace();
     for (;;) {
-      const { call, first } = await this.#brokers.retry(async (channel) => {
-        const call = new Call(channel, Keel.Read);
-        call.send(request, true);
-        return { call, first: await call.next() };
+      const { call, maxRecords, first } = await this.#brokers.retry(async (channel) => {
+        const call = this.#brokers.open(channel, Keel.Read);
+        const maxRecords = pace.limit(DEFAULT_PAGE_RECORDS);
+        call.send({ ...request, maxRecords }, true);
+        return { call, maxRecords, first: await pace.transfer(call.next()) };
       });
       try {
-        for (let page = first; !this.#brokers.closed; page = await call.next()) {
+        for (let page = first; !this.#brokers.closed; page = await pace.transfer(call.next())) {
           request.start = page.cursor;
           yield batchOf(page);
+          if (maxRecords !== pace.limit(DEFAULT_PAGE_RECORDS)) {
+            break;
+          }
         }
       } catch (error) {
-        const skipped = request.skipExpired && hasCode(error, "CURSOR_EXPIRED");
-        if (!skipped && !(error instanceof KeelError && error.transient)) {
+        if (error instanceof KeelError && error.transient) {
+          this.#brokers.moveOnFrom(call.channel);
+        } else if (!(request.skipExpired && hasCode(error, "CURSOR_EXPIRED"))) {
           throw error;
         }
       } finally {

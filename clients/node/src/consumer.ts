@@ -3,7 +3,7 @@ import type { Brokers } from "./brokers.js";
 import { hasCode, type KeelError, KEYS_LOST } from "./errors.js";
 import type { Membership } from "./membership.js";
 import { Keel } from "./methods.js";
-import { type Batch, batchOf } from "./records.js";
+import { type Batch, batchOf, DEFAULT_PAGE_RECORDS } from "./records.js";
 import { RequestStream } from "./request-stream.js";
 
 /** How long a poll waits when only a commit can let it go on. */
@@ -120,14 +120,25 @@ export class Consumer implements AsyncIterable<Batch> {
   async #poll(maxRecords: number, waitMs: number): Promise<Batch> {
     this.#undecidedCommit = undefined;
     const { skipExpired, maxPollIntervalMs } = this.#options;
-    const request = { cursor: this.#cursor, maxRecords, waitMs, skipExpired };
+    const request = { cursor: this.#cursor, waitMs, skipExpired };
     await this.#membership.keepFor(waitMs + maxPollIntervalMs);
     let delivery;
     try {
+      const began = performance.now();
+      const most = maxRecords || DEFAULT_PAGE_RECORDS;
       delivery = await this.#membership.withToken((identity) =>
-        this.#stream.exchange({ ...identity, ...request }, waitMs, this.#membership.left),
+        this.#stream.exchange(
+          (pace) => ({ ...identity, ...request, maxRecords: pace.limit(most) }),
+          waitMs,
+          this.#membership.left,
+        ),
       );
+      if (delivery.records.length > 0) {
+        // The delivery may have waited for a frozen process, while its keys passed on.
+        await this.#membership.confirm(began);
+      }
     } catch (error) {
+      this.#stream.endCall(); // Or a fetch with no cursor would go on after a dropped delivery.
       if (!hasCode(error, ...KEYS_LOST)) {
         throw error;
       } else if (this.#uncommitted) {

@@ -24,6 +24,13 @@ export class KeelError extends Error {
   }
 }
 
+/** @internal A call ended with no word from its broker. */
+export class NoAnswer extends KeelError {
+  constructor(details: string) {
+    super("UNAVAILABLE", "unknown", `No broker answered: ${details}`);
+  }
+}
+
 /** @internal */
 export function hasCode(error: unknown, ...codes: string[]): error is KeelError {
   return error instanceof KeelError && codes.includes(error.code);

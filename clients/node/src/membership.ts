@@ -2,12 +2,15 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Brokers } from "./brokers.js";
 import { afterUnknownAttempt, hasCode } from "./errors.js";
 import type { JoinRequest } from "./generated/keel/v1/JoinRequest.js";
+import type { Member } from "./generated/keel/v1/Member.js";
 import type { Membership__Output } from "./generated/keel/v1/Membership.js";
 import { Keel } from "./methods.js";
 
 const HEARTBEAT_PERIOD_MS = 1000;
 /** A member that cannot leave within its session timeout has been expelled anyway. */
 const SESSION_TIMEOUT_MS = 10_000;
+/** How long an answered call shows that the session lives, from when it was sent. */
+const CONFIRMED_FOR_MS = 8000;
 
 type MemberAndToken = Pick<Membership__Output, "member" | "token">;
 
@@ -18,6 +21,7 @@ export class Membership {
   readonly #left = new AbortController();
   #current?: MemberAndToken;
   #heartbeatsEnd = 0;
+  #confirmed = -Infinity;
 
   constructor(brokers: Brokers, join: JoinRequest) {
     this.#brokers = brokers;
@@ -34,6 +38,13 @@ export class Membership {
   async keepFor(durationMs: number): Promise<void> {
     this.#current ??= await this.#brokers.call(Keel.Join, this.#join, this.left);
     this.#heartbeatsEnd = performance.now() + durationMs;
+  }
+
+  /** Rejects unless the session lives. A call that was sent at `sent` has been answered. */
+  async confirm(sent: number): Promise<void> {
+    if (performance.now() - Math.max(sent, this.#confirmed) >= CONFIRMED_FOR_MS) {
+      await this.#heartbeat(this.#current!.member!);
+    }
   }
 
   /** The coordinator no longer knows the member, so {@link keepFor} must join again. */
@@ -72,12 +83,18 @@ export class Membership {
     }
   }
 
+  async #heartbeat(member: Member): Promise<void> {
+    const sent = performance.now();
+    await this.#brokers.call(Keel.Heartbeat, member, this.left);
+    this.#confirmed = Math.max(this.#confirmed, sent);
+  }
+
   async #sendHeartbeats(): Promise<void> {
     while (!this.left.aborted) {
       const member = this.#current?.member;
       if (member && performance.now() < this.#heartbeatsEnd) {
         try {
-          await this.#brokers.call(Keel.Heartbeat, member, this.left);
+          await this.#heartbeat(member);
         } catch (error) {
           // The next poll or commit meets any lasting failure.
           if (hasCode(error, "UNAUTHENTICATED")) {

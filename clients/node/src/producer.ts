@@ -1,7 +1,7 @@
 import { randomUUID } from "node:crypto";
 import { setImmediate as nextTurn } from "node:timers/promises";
 import type { Brokers } from "./brokers.js";
-import { hasCode, KeelError } from "./errors.js";
+import { afterUnknownAttempt, hasCode, KeelError } from "./errors.js";
 import type { NewRecord } from "./generated/keel/v1/NewRecord.js";
 import { Keel } from "./methods.js";
 import { RequestStream } from "./request-stream.js";
@@ -16,6 +16,7 @@ const IDLE_CALL_MS = 1000;
 
 interface PendingRecord {
   record: NewRecord;
+  bytes: number;
   resolve(id: string | undefined): void;
   reject(error: unknown): void;
 }
@@ -75,7 +76,7 @@ export class Producer {
         throw new KeelError("OVERLOADED", "refused", "The buffer is full: await ready().");
       }
       const batch = this.#batchWithRoomFor(bytes);
-      batch.records.push({ record, resolve, reject });
+      batch.records.push({ record, bytes, resolve, reject });
       batch.bytes += bytes;
       this.#bufferedBytes += bytes;
     });
@@ -126,25 +127,42 @@ export class Producer {
     void this.#completions.shift();
   }
 
+  /** An attempt may take only the batch's first part. The rest follows under the same numbers. */
   async #publish(batch: PendingRecord[]): Promise<void> {
-    const records = batch.map((pending) => pending.record);
-    const request = { topic: this.#topic, producer: this.#name, sequence: this.#sequence, records };
-    // A failed batch may have been stored, so its numbers are never used again.
-    this.#sequence += batch.length;
-    try {
-      const { ids } = await this.#stream.exchange(request);
-      batch.forEach((pending, i) => pending.resolve(ids[i] || undefined));
-    } catch (error) {
-      this.#stream.endCall();
-      if (batch.length > 1 && hasCode(error, "TOO_LARGE")) {
-        // Nothing was stored. Halving finds the record at fault, and spares the others.
-        await this.#publish(batch.slice(0, batch.length >> 1));
-        await this.#publish(batch.slice(batch.length >> 1));
-      } else {
-        batch.forEach((pending) => pending.reject(error));
+    // How many of the remaining records an earlier attempt has carried, and so may have stored.
+    for (let offered = 0; batch.length > 0;) {
+      const wasOffered = offered > 0;
+      const head = { topic: this.#topic, producer: this.#name, sequence: this.#sequence };
+      let part = batch;
+      try {
+        const { ids } = await this.#stream
+          .exchange((pace) => {
+            part = firstPartOf(batch, pace.limit(BATCH_BYTES));
+            offered = Math.max(offered, part.length);
+            return { ...head, records: part.map((pending) => pending.record) };
+          })
+          // A failed part may have been stored, so its numbers are never used again.
+          .finally(() => (this.#sequence += part.length));
+        part.forEach((pending, i) => pending.resolve(ids[i] || undefined));
+      } catch (error) {
+        this.#stream.endCall();
+        if (part.length > 1 && hasCode(error, "TOO_LARGE")) {
+          // Nothing was stored. Halving finds the record at fault, and spares the others.
+          await this.#publish(part.slice(0, part.length >> 1));
+          await this.#publish(part.slice(part.length >> 1));
+        } else {
+          part.forEach((pending) => pending.reject(wasOffered ? afterUnknownAttempt(error) : error));
+        }
       }
+      batch = batch.slice(part.length);
+      offered -= part.length;
     }
   }
+}
+
+function firstPartOf(batch: PendingRecord[], bytes: number): PendingRecord[] {
+  const end = batch.findIndex((pending, i) => (bytes -= pending.bytes) < 0 && i > 0);
+  return end < 0 ? batch : batch.slice(0, end);
 }
 
 /** A copy, since the caller may reuse its array while the record waits. */

@@ -16,6 +16,9 @@ export interface KeelRecord {
 export type Batch = KeelRecord[] & { readonly cursor: string };
 
 /** @internal */
+export const DEFAULT_PAGE_RECORDS = 500;
+
+/** @internal */
 export function batchOf({ records, cursor }: Page__Output): Batch {
   return Object.assign(records, { cursor });
 }

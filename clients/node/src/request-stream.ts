@@ -1,5 +1,6 @@
 import type { Brokers } from "./brokers.js";
-import { Call, type Method } from "./call.js";
+import type { Call, Method } from "./call.js";
+import { Pace } from "./pace.js";
 
 /**
  * Sends one request at a time on a call that it keeps open, so that the broker keeps its routes and
@@ -8,6 +9,7 @@ import { Call, type Method } from "./call.js";
 export class RequestStream<Request, Response> {
   readonly #brokers: Brokers;
   readonly #method: Method<Request, Response>;
+  readonly #pace = new Pace();
   #call?: Call<Request, Response>;
 
   constructor(brokers: Brokers, method: Method<Request, Response>) {
@@ -15,15 +17,16 @@ export class RequestStream<Request, Response> {
     this.#method = method;
   }
 
-  exchange(request: Request, waitMs = 0, stop?: AbortSignal): Promise<Response> {
+  /** Each attempt asks `request` for a message that suits the pace. */
+  exchange(request: (pace: Pace) => Request, waitMs = 0, stop?: AbortSignal): Promise<Response> {
     return this.#brokers.retry(async (channel) => {
       if (this.#call?.channel !== channel) {
         this.endCall();
-        this.#call = new Call(channel, this.#method);
+        this.#call = this.#brokers.open(channel, this.#method);
       }
       try {
-        this.#call.send(request, false);
-        return await this.#call.next(waitMs);
+        this.#call.send(request(this.#pace), false);
+        return await this.#pace.transfer(this.#call.next(waitMs), waitMs);
       } catch (error) {
         this.endCall();
         throw error;

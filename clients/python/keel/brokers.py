@@ -1,6 +1,7 @@
 import queue
 import random
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Optional
 
@@ -8,9 +9,10 @@ import grpc
 
 from . import keel_pb2
 from .errors import KeelError, from_rpc
+from .pace import Pace
+from .watchdog import Watchdog
 
-# A broker answers within this many seconds.
-_ANSWER_TIMEOUT = 10
+DEFAULT_PAGE_RECORDS = 500
 
 # Once retries have backed off this far, each waits as long for its connection.
 _CONNECT_WAIT = 0.3
@@ -18,7 +20,8 @@ _CONNECT_WAIT = 0.3
 _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", 32 << 20),
     ("grpc.max_reconnect_backoff_ms", 1000),
-    # Pings end the calls to a broker that is frozen or cut off, well within a member's session.
+    ("grpc.use_local_subchannel_pool", 1),
+    # Pings end the calls on a dead connection, well within a member's session.
     ("grpc.keepalive_time_ms", 2000),
     ("grpc.keepalive_timeout_ms", 3000),
     ("grpc.http2.max_pings_without_data", 0),
@@ -30,32 +33,45 @@ class Brokers:
 
     def __init__(self, addresses: list[str], timeout: float, tls_ca: Optional[str], metadata):
         self.metadata = metadata
-        self._channels = [_open(address, tls_ca) for address in addresses]
-        random.shuffle(self._channels)
+        addresses = random.sample(addresses, len(addresses))
+        security = tls_ca and _trusting(tls_ca)
+        self._channels = [_open(address, security) for address in addresses]
+        self._watchdog = Watchdog(
+            self._channels, lambda broker: _open(addresses[broker], security), self._move
+        )
         self._current = 0
         self._timeout = timeout
         self._closed = False
 
     def call(self, name: str, request):
         """Gives the one response to a request, for a method such as "Keel.Join"."""
+        return self.retry(lambda channel: self.call_once(channel, name, request))
 
-        def attempt(channel):
-            response = _start(channel, name, request, _ANSWER_TIMEOUT, self.metadata)
-            return list(response)[0]
+    def call_once(self, channel, name: str, request):
+        call = self.start(channel, name, request)
+        response = self.next(channel, call)
+        # A call that is dropped before its status has come is cancelled, which costs a frame.
+        with suppress(StopIteration, grpc.RpcError):
+            self.next(channel, call)
+        return response
 
-        return self.retry(attempt)
+    def start(self, channel, name: str, request):
+        """On the wire, every kind of call that has one request is a server stream."""
+        service, method = name.split(".")
+        output = keel_pb2.DESCRIPTOR.services_by_name[service].methods_by_name[method].output_type
+        return channel.unary_stream(
+            f"/keel.v1.{service}/{method}",
+            request_serializer=type(request).SerializeToString,
+            response_deserializer=getattr(keel_pb2, output.name).FromString,
+        )(request, metadata=self.metadata)
 
-    def stream(self, name: str, request):
-        """Gives the first response of a server stream, and the call, from which the rest come."""
-
-        def attempt(channel):
-            call = _start(channel, name, request, None, self.metadata)
-            return next(call), call
-
-        return self.retry(attempt)
+    def next(self, channel, call, wait: float = 0):
+        """Gives a call's next response, unless its broker has to be given up."""
+        return self._watchdog.next(self._channels.index(channel), call, wait)
 
     def close(self):
         self._closed = True
+        self._watchdog.close()
         for channel in self._channels:
             channel.close()
 
@@ -76,13 +92,20 @@ class Brokers:
                 raise error
             if error.outcome == "unknown":
                 outcome = "unknown"
-            if self._current == index:
-                self._current = (index + 1) % len(self._channels)
+            self._move(index, (index + 1) % len(self._channels))
             time.sleep(random.uniform(0, pause))
             if pause > _CONNECT_WAIT:
                 _await_connection(self._channels[self._current])
             pause = min(2 * pause, 0.5)
         raise KeelError("CLOSED", outcome, "The client is closed.")
+
+    def move_on_from(self, channel):
+        index = self._channels.index(channel)
+        self._move(index, (index + 1) % len(self._channels))
+
+    def _move(self, failed: int, to: int):
+        if self._current == failed:
+            self._current = to
 
 
 class ConsumeStream:
@@ -91,9 +114,15 @@ class ConsumeStream:
     def __init__(self, brokers: Brokers):
         self._brokers = brokers
         self._channel = self._requests = self._call = None
+        self._pace = Pace()
 
-    def fetch(self, request):
-        return self._brokers.retry(lambda channel: self._attempt(channel, request))
+    def fetch(self, max_records, request):
+        def attempt(channel):
+            request.max_records = self._pace.limit(max_records or DEFAULT_PAGE_RECORDS)
+            with self._pace.transfer(request.wait_ms / 1000):
+                return self._attempt(channel, request)
+
+        return self._brokers.retry(attempt)
 
     def close(self):
         if self._channel:
@@ -111,7 +140,7 @@ class ConsumeStream:
             self._channel = channel
         try:
             self._requests.put(request.SerializeToString())
-            return next(self._call)
+            return self._brokers.next(channel, self._call, request.wait_ms / 1000)
         except BaseException:
             self.close()
             raise
@@ -126,22 +155,15 @@ def _await_connection(channel):
         pass
 
 
-def _open(address, tls_ca):
-    if not tls_ca:
-        return grpc.insecure_channel(address, _CHANNEL_OPTIONS)
+def _open(address, security):
+    if security:
+        return grpc.secure_channel(address, security, _CHANNEL_OPTIONS)
+    return grpc.insecure_channel(address, _CHANNEL_OPTIONS)
+
+
+def _trusting(tls_ca):
     # Given no certificates, gRPC would trust the system's CAs.
     roots = Path(tls_ca).read_bytes()
     if b"BEGIN CERTIFICATE" not in roots:
         raise ValueError(f"The file {tls_ca} does not hold certificates in PEM.")
-    return grpc.secure_channel(address, grpc.ssl_channel_credentials(roots), _CHANNEL_OPTIONS)
-
-
-def _start(channel, name, request, timeout, metadata):
-    """On the wire, every kind of call that has one request is a server stream."""
-    service, method = name.split(".")
-    output = keel_pb2.DESCRIPTOR.services_by_name[service].methods_by_name[method].output_type
-    return channel.unary_stream(
-        f"/keel.v1.{service}/{method}",
-        request_serializer=type(request).SerializeToString,
-        response_deserializer=getattr(keel_pb2, output.name).FromString,
-    )(request, timeout=timeout, metadata=metadata)
+    return grpc.ssl_channel_credentials(roots)

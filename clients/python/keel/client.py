@@ -7,9 +7,10 @@ import grpc
 
 from . import keel_pb2
 from .access import authorization
-from .brokers import Brokers
+from .brokers import DEFAULT_PAGE_RECORDS, Brokers
 from .consumer import Consumer
 from .errors import from_rpc
+from .pace import Pace
 from .producer import Producer
 from .records import Batch
 
@@ -77,16 +78,31 @@ class Client:
         `start` is "earliest", "latest", a time such as "2027-01-04T15:00:00Z", or a cursor.
         """
         request = keel_pb2.ReadRequest(topic=topic, start=start, skip_expired=skip_expired)
+        pace = Pace()
+
+        def next_page(channel, call):
+            with pace.transfer():
+                return self._brokers.next(channel, call)
+
+        def attempt(channel):
+            request.max_records = pace.limit(DEFAULT_PAGE_RECORDS)
+            call = self._brokers.start(channel, "Keel.Read", request)
+            return channel, call, next_page(channel, call)
+
         while True:
-            page, call = self._brokers.stream("Keel.Read", request)
+            channel, call, page = self._brokers.retry(attempt)
             try:
                 while True:
                     request.start = page.cursor
                     yield Batch(page.records, page.cursor)
-                    page = next(call)
+                    if request.max_records != pace.limit(DEFAULT_PAGE_RECORDS):
+                        break
+                    page = next_page(channel, call)
             except grpc.RpcError as failure:
                 error = from_rpc(failure)
-                if not error.transient and not (skip_expired and error.code == "CURSOR_EXPIRED"):
+                if error.transient:
+                    self._brokers.move_on_from(channel)
+                elif not (skip_expired and error.code == "CURSOR_EXPIRED"):
                     raise error from None
             finally:
                 call.cancel()

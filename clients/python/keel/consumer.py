@@ -12,6 +12,8 @@ from .records import Batch
 _STALE = ("STALE_TERM", "STALE_GENERATION")
 _LOST = ("NOT_OWNER", "UNKNOWN_MEMBER")
 _HEARTBEAT_PERIOD = 1
+# How long an answered call shows that the session lives, from when it was sent.
+_CONFIRMED_FOR = 8
 # How long a poll waits when only a commit can let it go on.
 _COMMIT_PAUSE = 0.05
 
@@ -34,6 +36,7 @@ class Consumer:
         self._uncommitted = self._revoking = False
         self._undecided_commit = None
         self._polled = time.monotonic()
+        self._confirmed = float("-inf")
         self._closed = threading.Event()
         threading.Thread(target=self._send_heartbeats, name="keel-heartbeat", daemon=True).start()
 
@@ -42,9 +45,7 @@ class Consumer:
 
         It also gives none, early, when the member must commit before it can go on.
         """
-        request = keel_pb2.ConsumeRequest(
-            max_records=max_records, wait_ms=int(1000 * wait), skip_expired=self._skip_expired
-        )
+        request = keel_pb2.ConsumeRequest(wait_ms=int(1000 * wait), skip_expired=self._skip_expired)
         self._undecided_commit = None
         while True:
             self._require_open("refused")
@@ -52,7 +53,11 @@ class Consumer:
             if not self._membership:
                 self._membership = self._brokers.call("Keel.Join", self._join)
             try:
-                delivery = self._call(self._stream.fetch, request)
+                began = time.monotonic()
+                delivery = self._call(partial(self._stream.fetch, max_records), request)
+                # The delivery may have waited for a frozen process, while its keys passed on.
+                if delivery.records and not self._is_confirmed(began):
+                    self._confirm_or_drop(request.member)
                 break
             except KeelError as error:
                 if error.code not in _LOST:
@@ -157,12 +162,27 @@ class Consumer:
         if error.code == "UNKNOWN_MEMBER":
             self._membership = None
 
+    def _is_confirmed(self, fetched):
+        return time.monotonic() - max(fetched, self._confirmed) < _CONFIRMED_FOR
+
+    def _confirm_or_drop(self, member):
+        try:
+            self._heartbeat(member)
+        except BaseException:
+            self._stream.close()  # Or a fetch with no cursor would go on after the delivery.
+            raise
+
+    def _heartbeat(self, member):
+        sent = time.monotonic()
+        self._brokers.call("Keel.Heartbeat", member)
+        self._confirmed = max(self._confirmed, sent)
+
     def _send_heartbeats(self):
         while not self._closed.wait(_HEARTBEAT_PERIOD):
             membership = self._membership
             if membership and time.monotonic() - self._polled < self._max_poll_interval:
                 try:
-                    self._brokers.call("Keel.Heartbeat", membership.member)
+                    self._heartbeat(membership.member)
                 except KeelError as error:  # The next poll or commit meets any lasting failure.
                     if error.code == "UNAUTHENTICATED":
                         return

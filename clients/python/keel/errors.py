@@ -24,8 +24,12 @@ class KeelError(Exception):
         return self.code in _TRANSIENT
 
 
+def is_from_broker(error: grpc.RpcError) -> bool:
+    return "keel-code" in dict(error.trailing_metadata() or ())
+
+
 def from_rpc(error: grpc.RpcError) -> KeelError:
-    trailers = dict(error.trailing_metadata() or ())
-    if "keel-code" in trailers:
+    if is_from_broker(error):
+        trailers = dict(error.trailing_metadata())
         return KeelError(trailers["keel-code"], trailers["keel-outcome"], error.details())
     return KeelError("UNAVAILABLE", "unknown", f"No broker's gRPC port answered: {error.details()}")

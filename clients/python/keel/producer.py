@@ -6,6 +6,7 @@ from typing import NamedTuple, Optional, Union
 
 from . import keel_pb2
 from .errors import KeelError
+from .pace import Pace
 
 _MAX_RECORD_BYTES = 8 << 20
 _BATCH_BYTES = 2 << 20
@@ -14,10 +15,25 @@ _BUFFER_BYTES = 32 << 20
 _OVERHEAD_BYTES = 200
 
 
+class _Report:
+    """The first failure that somebody has yet to be told of."""
+
+    failure = None
+
+    def take(self):
+        failure, self.failure = self.failure, None
+        return failure
+
+
+class _ProducerThread(threading.Thread):
+    """It runs the futures' callbacks, so it must not wait for a producer."""
+
+
 class _Pending(NamedTuple):
     record: keel_pb2.NewRecord
     size: int
     future: Future
+    sender: _Report
 
 
 class Producer:
@@ -34,9 +50,14 @@ class Producer:
         self._queue = deque()
         self._buffered_bytes = 0
         self._sent = self._completed = 0
-        self._failure = None
+        self._pace = Pace()
+        # A failure is for the thread that sent the record, for each flush that waits for the
+        # record, and for the next flush of any thread.
+        self._senders = threading.local()
+        self._flushes = []
+        self._untold = _Report()
         self._closed = False
-        threading.Thread(target=self._run, name="keel-producer", daemon=True).start()
+        _ProducerThread(target=self._run, name="keel-producer", daemon=True).start()
 
     def send(
         self,
@@ -44,7 +65,7 @@ class Producer:
         value: Union[str, bytes],
         headers: Optional[dict[str, str]] = None,
     ) -> Future:
-        """Queues a record. It blocks only while the buffer is full.
+        """Queues a record. It blocks only while the buffer is full, and never in a callback.
 
         The future completes once a majority of replicas has flushed the record. It gives the
         record's id, or None if a resend found that an earlier attempt had stored the record.
@@ -56,10 +77,11 @@ class Producer:
         future = Future()
         future.set_running_or_notify_cancel()
         with self._changed:
-            self._changed.wait_for(lambda: self._buffered_bytes < _BUFFER_BYTES)
+            if not isinstance(threading.current_thread(), _ProducerThread):
+                self._changed.wait_for(lambda: self._buffered_bytes < _BUFFER_BYTES or self._closed)
             if self._closed:
                 raise KeelError("CLOSED", "refused", "The producer is closed.")
-            self._queue.append(_Pending(record, size, future))
+            self._queue.append(_Pending(record, size, future, self._own_report()))
             self._buffered_bytes += size
             self._sent += 1
             if len(self._queue) == 1:
@@ -67,13 +89,23 @@ class Producer:
         return future
 
     def flush(self) -> None:
-        """Waits for all records sent so far, and raises the first failure since the last flush."""
+        """Waits for all records sent so far.
+
+        It raises if one of those that it waited for has failed, or one that this thread has sent
+        since its last flush, or one that no flush has reported yet.
+        """
+        if isinstance(threading.current_thread(), _ProducerThread):
+            raise RuntimeError("A future's callback cannot flush, since it holds up the producer.")
         with self._changed:
-            sent = self._sent
-            self._changed.wait_for(lambda: self._completed >= sent)
-            failure, self._failure = self._failure, None
-        if failure:
-            raise failure
+            flush = sent, awaited = self._sent, _Report()
+            self._flushes.append(flush)
+            try:
+                self._changed.wait_for(lambda: self._completed >= sent)
+            finally:
+                self._flushes.remove(flush)
+            failures = [report.take() for report in (self._own_report(), awaited, self._untold)]
+        if any(failures):
+            raise next(filter(None, failures))
 
     def close(self) -> None:
         """Takes no more records, and flushes."""
@@ -91,40 +123,74 @@ class Producer:
     def _run(self):
         while batch := self._next_batch():
             self._publish(batch)
-            with self._changed:
-                self._buffered_bytes -= sum(pending.size for pending in batch)
-                self._completed += len(batch)
-                self._changed.notify_all()
 
     def _next_batch(self):
         with self._changed:
             self._changed.wait_for(lambda: self._queue or self._closed)
-            batch, size = [], 0
-            while self._queue and (not batch or size + self._queue[0].size <= _BATCH_BYTES):
-                batch.append(self._queue.popleft())
-                size += batch[-1].size
-            return batch
+            return [self._queue.popleft() for _ in range(self._count_for_request(self._queue))]
+
+    def _count_for_request(self, records):
+        count, room = 0, self._pace.limit(_BATCH_BYTES)
+        for pending in records:
+            room -= pending.size
+            if count and room < 0:
+                break
+            count += 1
+        return count
 
     def _publish(self, batch):
-        request = keel_pb2.ProduceRequest(records=[pending.record for pending in batch])
-        request.MergeFrom(self._head)
-        # A failed batch may have been stored, so its numbers are never used again.
-        self._head.sequence += len(batch)
-        try:
-            ids = self._brokers.call("Keel.Produce", request).ids
-        except Exception as error:
-            if len(batch) > 1 and getattr(error, "code", None) == "TOO_LARGE":
+        """A retry may take only the batch's first part. The rest follows under the same numbers."""
+        part = []
+
+        def attempt(channel):
+            nonlocal part
+            part = batch[: self._count_for_request(batch)]
+            request = keel_pb2.ProduceRequest(records=[pending.record for pending in part])
+            request.MergeFrom(self._head)
+            with self._pace.transfer():
+                return self._brokers.call_once(channel, "Keel.Produce", request)
+
+        was_cut = False
+        while batch:
+            part, ids, error = batch, None, None
+            try:
+                ids = self._brokers.retry(attempt).ids
+            except Exception as thrown:
+                error = thrown
+            # A failed part may have been stored, so its numbers are never used again.
+            self._head.sequence += len(part)
+            if len(part) > 1 and getattr(error, "code", None) == "TOO_LARGE":
                 # Nothing was stored. Halving finds the record at fault, and spares the others.
-                self._publish(batch[: len(batch) // 2])
-                self._publish(batch[len(batch) // 2 :])
-                return
-            with self._changed:
-                self._failure = self._failure or error
-            for pending in batch:
+                self._publish(part[: len(part) // 2])
+                self._publish(part[len(part) // 2 :])
+            elif was_cut and isinstance(error, KeelError):
+                self._complete(part, None, KeelError(error.code, "unknown", error.message))
+            else:
+                self._complete(part, ids, error)
+            batch, was_cut = batch[len(part) :], True
+
+    def _complete(self, records, ids, error):
+        with self._changed:
+            self._buffered_bytes -= sum(pending.size for pending in records)
+            self._changed.notify_all()
+        if error:
+            for pending in records:
                 pending.future.set_exception(error)
         else:
-            for pending, record_id in zip(batch, ids):
+            for pending, record_id in zip(records, ids):
                 pending.future.set_result(record_id or None)
+        with self._changed:
+            if error:
+                flushes = [report for sent, report in self._flushes if sent > self._completed]
+                for report in {self._untold, *flushes, *(pending.sender for pending in records)}:
+                    report.failure = report.failure or error
+            self._completed += len(records)
+            self._changed.notify_all()
+
+    def _own_report(self):
+        if not hasattr(self._senders, "report"):
+            self._senders.report = _Report()
+        return self._senders.report
 
 
 def _to_bytes(data):

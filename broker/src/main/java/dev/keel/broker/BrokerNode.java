@@ -32,6 +32,7 @@ import dev.keel.storage.space.ReservedDisk;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,7 @@ public final class BrokerNode {
   private volatile boolean onRoster;
   private volatile boolean inMinority;
   private volatile boolean stopping;
+  private volatile BooleanSupplier isolated = () -> false;
 
   private BrokerNode(
       Host host,
@@ -125,6 +127,7 @@ public final class BrokerNode {
                       this::quarantine);
               membership.onChange(this::publishViewToDataPlane);
               membership.onChange(healthMonitor::update);
+              isolated = membership.isolationDetector()::isIsolated;
               return new ControlPlane(
                   controlLoop,
                   host.network(),
@@ -218,6 +221,11 @@ public final class BrokerNode {
   /** Whether this broker can reach fewer than half of its cluster. Any thread may ask. */
   public boolean inMinority() {
     return inMinority;
+  }
+
+  /** Whether it is in a minority, or has just heard no other broker. Any thread may ask. */
+  public boolean seemsCutOff() {
+    return inMinority || isolated.getAsBoolean();
   }
 
   /**

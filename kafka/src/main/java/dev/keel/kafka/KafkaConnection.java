@@ -39,6 +39,7 @@ final class KafkaConnection extends ByteToMessageDecoder {
   /** A producer needs four: ApiVersions, perhaps twice, and the two of SASL. */
   private static final int MAX_UNAUTHENTICATED_REQUESTS = 8;
 
+  private static final long MINORITY_CHECK_MILLIS = 200;
   private static final int PAUSE_AT_REQUESTS = 64;
   private static final long PAUSE_AT_BYTES = 8 << 20;
 
@@ -71,6 +72,7 @@ final class KafkaConnection extends ByteToMessageDecoder {
   private long openBytes;
   private boolean discardingInput;
   private boolean outputEnded;
+  private boolean watchingForMinority;
 
   KafkaConnection(
       SocketChannel channel,
@@ -205,8 +207,35 @@ final class KafkaConnection extends ByteToMessageDecoder {
     ReadThrottle.onValidMessage(channel);
     discardingInput |= !ConnectionLimiter.establish(channel) || exchange.isLast();
     pending.add(new Pending(exchange, response));
+    if (!watchingForMinority) {
+      watchForMinority();
+    }
     account(1, exchange.heldBytes());
     var unused = response.whenCompleteAsync((bytes, thrown) -> respond(), channel.eventLoop());
+  }
+
+  /**
+   * A producer goes to another listener only once its connection has ended. So it must not wait for
+   * requests that a broker which is cut off cannot finish.
+   */
+  private void watchForMinority() {
+    watchingForMinority = !pending.isEmpty() && !outputEnded && channel.isOpen();
+    if (watchingForMinority) {
+      Pending oldest = pending.getFirst();
+      var unused =
+          channel
+              .eventLoop()
+              .schedule(
+                  () -> {
+                    if (!oldest.response().isDone() && inMinority.getAsBoolean()) {
+                      drop("this broker is in a minority");
+                      endOutput();
+                    }
+                    watchForMinority();
+                  },
+                  MINORITY_CHECK_MILLIS,
+                  TimeUnit.MILLISECONDS);
+    }
   }
 
   /** Earlier requests still get their responses, so that their records are not sent again. */

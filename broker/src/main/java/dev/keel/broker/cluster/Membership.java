@@ -13,6 +13,7 @@ import dev.keel.broker.cluster.map.RootCommand;
 import dev.keel.broker.cluster.map.RootState;
 import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.broker.identity.WatermarkTracker;
+import dev.keel.broker.liveness.IsolationDetector;
 import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.liveness.MajoritySampler;
 import dev.keel.broker.liveness.MinorityDetector;
@@ -104,6 +105,7 @@ public final class Membership {
   private final GossipMessenger gossipMessenger;
   private final SwimProber prober;
   private final MinorityDetector minorityDetector;
+  private final IsolationDetector isolationDetector;
   private final MajorityProof proof;
   private final MajoritySampler sampler;
   private final RunningCopyCheck copyCheck;
@@ -153,6 +155,7 @@ public final class Membership {
             members, mapStore, accessList, calls, addresses.seeds(), identity.history());
     var rosterPeers = new RosterPeers(members, mapStore);
     minorityDetector = new MinorityDetector(loop, members, rosterPeers, gossipMessenger);
+    isolationDetector = new IsolationDetector(rosterPeers, gossipMessenger);
     this.proof = proof;
     sampler = new MajoritySampler(loop, ROUND, rosterPeers, gossipMessenger, proof);
     copyCheck =
@@ -202,6 +205,10 @@ public final class Membership {
   public boolean hasSeen(DiskId disk, Boot boot) {
     Boot first = members.firstBootOf(disk);
     return first != null && !first.isAfter(boot);
+  }
+
+  public IsolationDetector isolationDetector() {
+    return isolationDetector;
   }
 
   public MajorityProof majorityProof() {
@@ -328,6 +335,7 @@ public final class Membership {
     }
     prober.probeNext();
     minorityDetector.runRound();
+    isolationDetector.runRound();
     sampler.runRound();
     antiEntropy.runRound();
     rollbackCheck.askRemainingPeers();

@@ -216,7 +216,7 @@ public final class BrokerCommand implements Runnable {
                 tls == null ? null : tls.forGateway(),
                 client,
                 authenticator,
-                () -> broker.node().inMinority()));
+                () -> broker.node().seemsCutOff()));
     Gateway.start(
         at.http(),
         tls,
@@ -231,8 +231,8 @@ public final class BrokerCommand implements Runnable {
           tls,
           client,
           authenticator,
-          () -> broker.node().inMinority(),
-          () -> broker.node().whyNotReady().isEmpty());
+          () -> broker.node().seemsCutOff(),
+          () -> broker.node().whyNotReady().isEmpty() && !broker.node().seemsCutOff());
     }
     LOG.info(
         "Broker {} {} {}, with HTTP at {}. It runs Keel {}.",

@@ -37,6 +37,9 @@ public final class GrpcGateway {
   /** What each call may have sent that the broker has not asked for yet. */
   private static final int WINDOW_BYTES = 128 << 10;
 
+  /** Client libraries leave a broker when its health check says so, and must do that in time. */
+  private static final long HEALTH_PERIOD_MILLIS = 100;
+
   private static final long MAX_ARRIVING_BYTES = 128 << 20;
 
   /**
@@ -117,7 +120,9 @@ public final class GrpcGateway {
               resources
                   .thread()
                   .schedule(
-                      () -> checkHealth(health, client, resources, ready), 1, TimeUnit.SECONDS);
+                      () -> checkHealth(health, client, resources, ready),
+                      thrown == null ? HEALTH_PERIOD_MILLIS : 1000,
+                      TimeUnit.MILLISECONDS);
         });
   }
 

@@ -44,7 +44,7 @@ record KeelService(GroupCalls calls) {
             KeelGrpc.getReadMethod(),
             ReadRequest.parser(),
             RpcAccess.topic(Right.CONSUME, ReadRequest::getTopic),
-            caller -> new ReadResponder(client, caller))
+            caller -> new ReadResponder(client, resources, caller))
         .changing(
             KeelGrpc.getJoinMethod(),
             JoinRequest.parser(),

@@ -15,10 +15,12 @@ final class ReadResponder implements Responder<ReadRequest, keel.v1.Page> {
   private static final int WAIT_MILLIS = 1000;
 
   private final InternalClient client;
+  private final CallResources resources;
   private final ByteQuota quota;
   private @Nullable CompletableFuture<Reader> opened;
 
-  ReadResponder(InternalClient client, Principal caller) {
+  ReadResponder(InternalClient client, CallResources resources, Principal caller) {
+    this.resources = resources;
     this.quota = caller.consumeQuota();
     this.client = client;
   }
@@ -34,11 +36,15 @@ final class ReadResponder implements Responder<ReadRequest, keel.v1.Page> {
     return opened
         .thenCompose(limits::poll)
         .thenApply(
-            page ->
-                keel.v1.Page.newBuilder()
-                    .addAllRecords(RecordMessages.messagesOf(page.records()))
-                    .setCursor(page.cursor().toString())
-                    .build());
+            page -> {
+              if (page.records().isEmpty()) {
+                resources.requireMajority(); // Or the caller would take the topic to be quiet.
+              }
+              return keel.v1.Page.newBuilder()
+                  .addAllRecords(RecordMessages.messagesOf(page.records()))
+                  .setCursor(page.cursor().toString())
+                  .build();
+            });
   }
 
   @Override

@@ -33,6 +33,7 @@ public final class GossipMessenger {
   private final DiskHistory history;
   private boolean pulling;
   private boolean pullingTokens;
+  private long messagesHeard;
 
   public GossipMessenger(
       MemberList members,
@@ -79,6 +80,11 @@ public final class GossipMessenger {
   /** The wait, or twice that while many peers answer late. */
   public Duration doubleIfSlow(Duration patience) {
     return calls.stretch(patience, 1);
+  }
+
+  /** How many messages have come from other brokers of this cluster. */
+  public long messagesHeard() {
+    return messagesHeard;
   }
 
   /** Trades news with whoever is at an address. */
@@ -163,6 +169,7 @@ public final class GossipMessenger {
     ClusterId ours = saved.cluster();
     ClusterId theirs = gossip.cluster();
     if (Objects.equals(ours, theirs)) {
+      messagesHeard += gossip.sender().disk().equals(members.self().broker().disk()) ? 0 : 1;
       members.meet(gossip.sender());
       gossip.memberStates().forEach(members::hear);
       if (isOnRoster(gossip.sender())) {

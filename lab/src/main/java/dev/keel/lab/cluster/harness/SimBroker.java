@@ -175,6 +175,11 @@ public final class SimBroker {
     return requireNonNull(node).whyNotReady().map(Failure::code);
   }
 
+  /** What its gateways go by. The broker must be running. */
+  public boolean seemsCutOff() {
+    return requireNonNull(node).seemsCutOff();
+  }
+
   /** Does as SIGTERM does: the process ends by itself, once it has handed its work over. */
   public void stop() {
     if (node == null) {

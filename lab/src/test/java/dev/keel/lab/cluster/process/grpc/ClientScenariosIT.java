@@ -36,6 +36,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One set of scenarios for the clients of every language, on real brokers. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -182,24 +183,20 @@ class ClientScenariosIT {
     }
   }
 
-  @Test
-  void theNodeClientsOwnTestsPass() {
+  @ParameterizedTest
+  @ValueSource(strings = {"client.test", "progress.test"})
+  void theNodeClientsOwnTestsPass(String file) {
     var node = ClientRuntime.NODE;
-    Path tests = node.directory().resolve("tests/client.test.js");
 
-    assertSucceeds(
-        CLUSTER.sandbox().start(node.environment(SERVERS), List.of("node", tests.toString())));
+    assertSucceeds(CLUSTER.sandbox().start(node.environment(SERVERS), node.script(file)));
   }
 
-  @Test
-  void thePythonClientsOwnTestsPass() {
+  @ParameterizedTest
+  @ValueSource(strings = {"test_client", "test_progress"})
+  void thePythonClientsOwnTestsPass(String file) {
     var python = ClientRuntime.PYTHON;
-    Path tests = python.directory().resolve("tests/test_client.py");
 
-    assertSucceeds(
-        CLUSTER
-            .sandbox()
-            .start(python.environment(SERVERS), List.of("/usr/bin/python3", tests.toString())));
+    assertSucceeds(CLUSTER.sandbox().start(python.environment(SERVERS), python.script(file)));
   }
 
   @Test

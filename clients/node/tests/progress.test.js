@@ -1,0 +1,128 @@
+// Brokers that hang, and slow links, on scripted brokers.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Metadata, Server, ServerCredentials, status } from "@grpc/grpc-js";
+import { Client } from "keel-client";
+import { Keel } from "../dist/methods.js";
+
+const [SERVING, NOT_SERVING] = [Buffer.from([8, 1]), Buffer.from([8, 2])];
+const asIs = (bytes) => bytes;
+const CHECK = { path: "/grpc.health.v1.Health/Check", requestDeserialize: asIs, responseSerialize: asIs };
+
+const hang = () => new Promise(() => {});
+const store = ({ records }) => ({ ids: records.map(() => "id") });
+const oneRecord = () => ({ records: [{}], cursor: "after" });
+const membership = () => ({ member: {}, token: {} });
+const HEALTHY = {
+  Check: () => SERVING,
+  Produce: store,
+  Read: oneRecord,
+  Consume: oneRecord,
+  Join: membership,
+  Heartbeat: membership,
+  Leave: () => ({}),
+};
+
+/** Each broker answers a request by the function that has its method's name. */
+async function connect(context, timeoutMs, ...brokers) {
+  const servers = brokers.map(() => new Server());
+  const addresses = [];
+  for (const [i, server] of servers.entries()) {
+    for (const [name, answer] of Object.entries({ ...HEALTHY, ...brokers[i] })) {
+      const { path, responseSerialize, requestDeserialize } = Keel[name] ?? CHECK;
+      const serve = async (call) => {
+        try {
+          for await (const request of call.iterator({ destroyOnReturn: false })) {
+            call.write(await answer(request));
+          }
+          call.end();
+        } catch (error) {
+          call.emit("error", error);
+        }
+      };
+      server.register(path, serve, responseSerialize, requestDeserialize, "bidi");
+    }
+    const port = await new Promise((bound) =>
+      server.bindAsync("127.0.0.1:0", ServerCredentials.createInsecure(), (_, port) => bound(port)),
+    );
+    addresses.push(`127.0.0.1:${port}`);
+  }
+  const client = new Client(addresses.join(), { timeoutMs });
+  context.after(() => client.close().finally(() => servers.forEach((s) => s.forceShutdown())));
+  return client;
+}
+
+const ROLES = {
+  producer: (client) => client.producer("t").send("k", "v"),
+  reader: async (client) => (await client.read("t").next()).value[0],
+  member: async (client) => (await (await client.consumer("g", ["t"])).poll())[0],
+};
+
+for (const [fault, check] of Object.entries({ frozen: hang, "cut off": () => NOT_SERVING })) {
+  for (const [role, firstRecord] of Object.entries(ROLES)) {
+    test(`a ${role} leaves a broker that is ${fault}`, async (context) => {
+      // The fault strikes whichever broker the client has picked.
+      let struck;
+      const broker = (id) => {
+        const unlessStruck = (answer) => (request) => ((struck ??= id) === id ? hang() : answer(request));
+        return {
+          Check: () => (struck === id ? check() : SERVING),
+          Produce: unlessStruck(store),
+          Read: unlessStruck(oneRecord),
+          Consume: unlessStruck(oneRecord),
+        };
+      };
+
+      assert.ok(await firstRecord(await connect(context, 9000, broker("a"), broker("b"))));
+    });
+  }
+}
+
+test("a member hands out nothing that came after its session was lost", async (context) => {
+  let [joins, frozenMs] = [0, 0];
+  const clock = performance.now.bind(performance);
+  context.mock.method(performance, "now", () => clock() + frozenMs);
+  const metadata = Metadata.fromHttp2Headers({ "keel-code": "UNKNOWN_MEMBER", "keel-outcome": "refused" });
+  const client = await connect(context, 60_000, {
+    Join: () => membership(joins++),
+    Heartbeat: () => (joins === 1 ? Promise.reject({ code: status.NOT_FOUND, metadata }) : membership()),
+    Consume() {
+      frozenMs = 11_000;
+      return { records: [{ id: `${joins}` }] };
+    },
+  });
+
+  const [record] = await (await client.consumer("g", ["t"])).poll();
+
+  assert.equal(record.id, "2");
+});
+
+const tooSlow = () => sleep(2500).then(() => Promise.reject({ code: status.CANCELLED }));
+
+test("a backlog is sent in smaller requests, under the same numbers", async (context) => {
+  const stored = [];
+  const client = await connect(context, 20_000, {
+    Produce(request) {
+      if (request.records.length > 12) {
+        return tooSlow();
+      }
+      request.records.forEach(({ key }, i) => (stored[request.sequence + i] = Number(`${key}`)));
+      return store(request);
+    },
+  });
+  const producer = client.producer("t");
+  const numbers = [...Array(30).keys()];
+
+  await Promise.all(numbers.map((number) => producer.send(`${number}`, Buffer.alloc(100_000))));
+
+  assert.deepEqual(stored, numbers);
+});
+
+test("a backlog is read in smaller pages", async (context) => {
+  const page = ({ maxRecords }) => (maxRecords > 0 && maxRecords < 300 ? oneRecord() : tooSlow());
+  const client = await connect(context, 20_000, { Read: page, Consume: page });
+
+  assert.ok(await ROLES.reader(client));
+  assert.ok(await ROLES.member(client));
+});

@@ -1,0 +1,189 @@
+"""Brokers that hang, slow links, and threads that share a producer, on scripted brokers."""
+
+import threading
+import time
+import unittest
+from concurrent.futures import Future, ThreadPoolExecutor
+from unittest import mock
+
+import grpc
+
+import keel
+from keel import keel_pb2
+
+PATIENCE = 60
+ANY_PINGS = [("grpc.http2.max_ping_strikes", 0)]
+SERVING, NOT_SERVING = b"\x08\x01", b"\x08\x02"
+
+
+def fail(call, code):
+    call.set_trailing_metadata([("keel-code", code), ("keel-outcome", "refused")])
+    call.abort(grpc.StatusCode.ABORTED, code)
+
+
+def hang(request, call):
+    ended = threading.Event()
+    if call.add_callback(ended.set):
+        ended.wait()
+    return b""
+
+
+def store(request, call):
+    count = len(keel_pb2.ProduceRequest.FromString(request).records)
+    return keel_pb2.ProduceResponse(ids=["id"] * count).SerializeToString()
+
+
+def one_record(request, call):
+    return keel_pb2.Page(records=[{}], cursor="after").SerializeToString()
+
+
+def in_background(action):
+    """Gives a future. Its thread is a daemon, so that a hang fails only its own test."""
+    future = Future()
+
+    def run():
+        try:
+            future.set_result(action())
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run, daemon=True).start()
+    return future
+
+
+class Broker(grpc.GenericRpcHandler):
+    """Answers each request by the function that has its method's name."""
+
+    def __init__(self, **methods):
+        healthy = {"Check": lambda *_: SERVING, "Produce": store}
+        self.methods = {**healthy, "Read": one_record, "Consume": one_record, **methods}
+
+    def service(self, details):
+        answer = self.methods.get(details.method.rpartition("/")[2], lambda *_: b"")
+        return grpc.stream_stream_rpc_method_handler(
+            lambda requests, call: (answer(request, call) for request in requests)
+        )
+
+
+class ScriptedTest(unittest.TestCase):
+    def connect(self, *brokers, timeout=60):
+        """The client begins with the first broker."""
+        addresses = []
+        for broker in brokers:
+            server = grpc.server(ThreadPoolExecutor(16), [broker], options=ANY_PINGS)
+            addresses.append(f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}")
+            server.start()
+            self.addCleanup(server.stop, None)
+        with mock.patch("random.sample", lambda all, _: all), mock.patch("random.shuffle"):
+            client = keel.Client(",".join(addresses), timeout=timeout)
+        self.addCleanup(lambda: in_background(client.close).exception(PATIENCE))
+        return client
+
+
+class FailoverTest(ScriptedTest):
+    def test_calls_leave_a_broker_that_answers_only_pings(self):
+        for fault, check in ("frozen", hang), ("cut off", lambda *_: NOT_SERVING):
+            for role, first_record in {
+                "producer": lambda client: client.producer("t").send("k", "v").result(),
+                "reader": lambda client: next(client.read("t")),
+                "member": lambda client: client.consumer("g", ["t"]).poll(),
+            }.items():
+                with self.subTest(fault=fault, role=role):
+                    stuck = Broker(Check=check, Produce=hang, Read=hang, Consume=hang)
+                    client = self.connect(stuck, Broker(), timeout=9)
+                    self.assertTrue(in_background(lambda: first_record(client)).result(30))
+
+    def test_a_member_hands_out_nothing_that_came_after_its_session_was_lost(self):
+        joins, consumes = [], []
+
+        def consume(request, call):
+            consumes.append(request)
+            return keel_pb2.Delivery(records=[{"id": str(len(joins))}]).SerializeToString()
+
+        broker = Broker(
+            Join=lambda *_: joins.append(1) or b"",
+            Heartbeat=lambda _, call: fail(call, "UNKNOWN_MEMBER") if len(joins) == 1 else b"",
+            Consume=consume,
+        )
+        consumer = self.connect(broker).consumer("g", ["t"])
+        clock = time.monotonic
+
+        with mock.patch("time.monotonic", lambda: clock() + 11 * bool(consumes)):
+            self.assertEqual([record.id for record in consumer.poll()], ["2"])
+
+
+class SlowLinkTest(ScriptedTest):
+    def too_slow(self, call):
+        time.sleep(2.5)
+        call.abort(grpc.StatusCode.CANCELLED, "The message took too long.")
+
+    def test_a_backlog_is_sent_in_smaller_requests_under_the_same_numbers(self):
+        stored, all_sent = {}, threading.Event()
+
+        def produce(request, call):
+            all_sent.wait()
+            if len(request) > 1_200_000:
+                self.too_slow(call)
+            parsed = keel_pb2.ProduceRequest.FromString(request)
+            stored.update(enumerate((int(r.key) for r in parsed.records), parsed.sequence))
+            return store(request, call)
+
+        producer = self.connect(Broker(Produce=produce), timeout=20).producer("t")
+        for number in range(30):
+            producer.send(str(number), bytes(100_000))
+        all_sent.set()
+        producer.flush()
+
+        self.assertEqual(stored, {number: number for number in range(30)})
+
+    def test_a_backlog_is_read_in_smaller_pages(self):
+        def pages_of(message):
+            def answer(request, call):
+                if not 0 < message.FromString(request).max_records < 300:
+                    self.too_slow(call)
+                return one_record(request, call)
+
+            return answer
+
+        broker = Broker(
+            Read=pages_of(keel_pb2.ReadRequest), Consume=pages_of(keel_pb2.ConsumeRequest)
+        )
+        client = self.connect(broker, timeout=20)
+
+        self.assertTrue(next(client.read("t")))
+        self.assertTrue(client.consumer("g", ["t"]).poll())
+
+
+class SharedProducerTest(ScriptedTest):
+    def test_a_threads_flush_raises_though_another_threads_has_raised_already(self):
+        producer = self.connect(Broker(Produce=lambda _, call: fail(call, "FORBIDDEN"))).producer("t")
+        producer.send("ship-7", "docked").exception()
+
+        self.assertIsInstance(in_background(producer.flush).exception(), keel.KeelError)
+        self.assertRaises(keel.KeelError, producer.flush)
+        producer.flush()
+        in_background(producer.flush).result()
+
+    def test_a_callback_may_send_while_the_buffer_is_full_but_not_flush(self):
+        full, in_callback = threading.Event(), Future()
+        broker = Broker(Produce=lambda *call: full.wait() and store(*call))
+        producer = self.connect(broker).producer("t")
+
+        def send_and_flush(_):
+            producer.send("ship-7", "again")
+            try:
+                producer.flush()
+            except RuntimeError as refusal:
+                in_callback.set_result(refusal)
+
+        producer.send("ship-7", "docked").add_done_callback(send_and_flush)
+        for _ in range(12):
+            producer.send("ship-8", bytes(3_000_000))
+        full.set()
+
+        self.assertIn("cannot flush", str(in_callback.result(PATIENCE)))
+        in_background(producer.flush).result(PATIENCE)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,27 @@
+package dev.keel.lab.cluster.process.kafka;
+
+import static dev.keel.lab.cluster.process.kafka.RawKafkaClient.batch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class CutOffListenerIT {
+  @AutoClose private final KafkaTestCluster cluster = new KafkaTestCluster();
+
+  /** An answer could only be that of a timeout, 8 s later. */
+  @Test
+  void aProducerThatWaitsForABrokerWhichIsCutOffIsDisconnected() throws IOException {
+    String topic = cluster.createTopic("arrivals");
+    try (RawKafkaClient client = new RawKafkaClient(cluster.listener(0))) {
+      cluster.brokers().pause(1);
+      cluster.brokers().pause(2);
+
+      assertThat(client.produce(topic, batch(7, 0, "a-docked")).isClosedByListener()).isTrue();
+    } finally {
+      cluster.brokers().resume(1);
+      cluster.brokers().resume(2);
+    }
+  }
+}
