@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loses a whole zone for good while Raft replicas move, in a cluster that promises to outlive that.
@@ -28,8 +29,10 @@ import java.util.stream.Stream;
  */
 final class ZoneLoss {
   enum During {
-    DRAIN,
-    GROWTH
+    GROWTH,
+    GROWTH_AND_DRAIN,
+    /** Of five brokers, this takes the root to three. */
+    DRAIN
   }
 
   private static final String TOPIC = "zone-loss";
@@ -54,16 +57,17 @@ final class ZoneLoss {
         awaitWhole().serving().stream().map(broker -> cluster.withDisk(broker.disk())).toList();
     cluster.createTopic(TOPIC);
     cluster.publish(TOPIC, "a1");
-    During during = random.any(List.of(During.values()));
     SimBroker moved = random.any(brokers);
+    During during =
+        inZone(moved.zone(), brokers).size() > 1 && random.oneIn(2)
+            ? During.DRAIN
+            : random.any(List.of(During.GROWTH, During.GROWTH_AND_DRAIN));
     List<SimBroker> newcomers = setOffMoves(during, moved, brokers);
 
     awaitChangesOfMembers(random.scale(1, 30));
     Zone zone = (random.oneIn(2) ? moved : random.any(brokers)).zone();
     List<SimBroker> lost =
-        Stream.concat(brokers.stream(), newcomers.stream())
-            .filter(broker -> Objects.equals(broker.zone(), zone))
-            .toList();
+        inZone(zone, Stream.concat(brokers.stream(), newcomers.stream()).toList());
     runLog.note("lose " + lost + " for good, during a " + during);
     runLog.count("zone_losses", during, 1);
     lost.forEach(broker -> broker.machine().cutPower());
@@ -78,13 +82,19 @@ final class ZoneLoss {
     }
   }
 
-  /** Adds a broker to every zone, so that none comes to have over half, and perhaps drains one. */
+  private static List<SimBroker> inZone(@Nullable Zone zone, List<SimBroker> brokers) {
+    return brokers.stream().filter(broker -> Objects.equals(broker.zone(), zone)).toList();
+  }
+
+  /** Gives the newcomers. Every zone grows, so that none comes to have over half. */
   private List<SimBroker> setOffMoves(During during, SimBroker drained, List<SimBroker> brokers) {
     List<SimBroker> newcomers =
-        brokers.stream().map(SimBroker::zone).distinct().map(cluster::addBroker).toList();
-    if (during == During.DRAIN) {
+        during == During.DRAIN
+            ? List.of()
+            : brokers.stream().map(SimBroker::zone).distinct().map(cluster::addBroker).toList();
+    if (during != During.GROWTH) {
       cluster.awaitStatus(
-          status -> status.view().map().roster().size() == brokers.size() + newcomers.size());
+          status -> status.view().map().roster().size() >= brokers.size() + newcomers.size());
       cluster.await(cluster.admin().drains().drain(drained.toString()));
     }
     return newcomers;
