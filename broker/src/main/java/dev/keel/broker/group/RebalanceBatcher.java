@@ -51,7 +51,7 @@ final class RebalanceBatcher {
           changes.add(new GroupChange.Admit(nonce, topics, keepNew(subscriptions), seen));
         }
         case GroupChange.Relayout(var layout) -> {
-          weight += layout.ranges().size();
+          weight += layout.ranges().size() + layout.sharedFloors().size();
           changes.add(change);
         }
         default -> {
@@ -69,7 +69,9 @@ final class RebalanceBatcher {
         if (carried.add(new Carried(layout.topic(), layout.version(), each.start() != null))) {
           kept.add(each);
           weight +=
-              layout.ranges().size() + (each.start() == null ? 0 : each.start().starts().length);
+              layout.ranges().size()
+                  + layout.sharedFloors().size()
+                  + (each.start() == null ? 0 : each.start().starts().length);
         }
       }
       return List.copyOf(kept);

@@ -70,13 +70,19 @@ final class TopicLayoutTracker {
         results -> then.run());
   }
 
-  /** Reports group sizes to the topics, so that ranges that members are using are not merged. */
+  /**
+   * Reports group sizes to the topics, so that ranges that members are using are not merged. It
+   * also shares out the ranges that were kept together for a floor which has since been passed.
+   */
   void reportUse() {
     for (Group group : groups.all()) {
       for (SubscribedTopic subscribedTopic : group.subscribedTopics()) {
         if (subscribedTopic.layout().ranges().size() > 1
             && group.subscribersOf(subscribedTopic.topic()) > 1) {
           refresh(group, subscribedTopic.topic(), false);
+          if (subscribedTopic.hasPassedASharedFloor()) {
+            rebalances.reassignReleased(group.name(), Callback.ignore());
+          }
         }
       }
     }

@@ -85,7 +85,7 @@ final class Assignor {
       owners = owners.max(subscriber.getValue().keys().at(subscriber.getKey()));
     }
     owned.put(topic, new KeySet(owners));
-    for (KeyRange range : layout.ranges()) {
+    for (KeyRange range : layout.assignableRanges()) {
       Slot slot = new Slot(topic, range, subscribers.keySet());
       slots.add(slot);
       KeySet.of(range).select(owners).present().stream()

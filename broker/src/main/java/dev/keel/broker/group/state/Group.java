@@ -315,13 +315,15 @@ public record Group(
   }
 
   private Group reassignedSince(Group before) {
-    List<Member> assigned = Assignor.assign(members, subscribedTopics, before.generation.next());
+    List<SubscribedTopic> topics =
+        subscribedTopics.stream().map(SubscribedTopic::withoutPassedFloors).toList();
+    List<Member> assigned = Assignor.assign(members, topics, before.generation.next());
     return new Group(
         name,
         assigned.equals(before.members) ? before.generation : before.generation.next(),
         assigned,
         List.of(),
-        subscribedTopics,
+        topics,
         handovers.after(before, assigned),
         newestDeparted);
   }

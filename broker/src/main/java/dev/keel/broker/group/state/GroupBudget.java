@@ -124,6 +124,7 @@ final class GroupBudget {
     long bytes = (long) GROUP_BYTES + group.name().value().length();
     for (SubscribedTopic topic : group.subscribedTopics()) {
       bytes += bytesOf(topic.topic(), topic.layout().ranges().size(), paidSteps(topic));
+      bytes += 2L * topic.layout().sharedFloors().size() * RANGE_BYTES;
     }
     for (Member member : group.members()) {
       bytes += MEMBER_BYTES;

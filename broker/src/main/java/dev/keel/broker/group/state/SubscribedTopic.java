@@ -14,6 +14,17 @@ public record SubscribedTopic(TopicLayout layout, CommittedPositions cursor, boo
     return new SubscribedTopic(layout, CommittedPositions.of(start), false);
   }
 
+  /** Whether the committed cursor has passed a floor for which ranges are still kept together. */
+  public boolean hasPassedASharedFloor() {
+    return !layout.sharedFloors().isEmpty() && !layout.ahead(committed()).equals(layout);
+  }
+
+  SubscribedTopic withoutPassedFloors() {
+    return hasPassedASharedFloor()
+        ? new SubscribedTopic(layout.ahead(committed()), cursor, dormant)
+        : this;
+  }
+
   SubscribedTopic withDormant(boolean now) {
     return new SubscribedTopic(layout, cursor, now);
   }

@@ -18,6 +18,7 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.OfflineRange;
 import dev.keel.protocol.topic.SegmentLocation;
+import dev.keel.protocol.topic.SharedFloor;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicLayout;
 import dev.keel.protocol.topic.TopicName;
@@ -50,6 +51,7 @@ public final class Topic {
   private final ProducerTable producers = new ProducerTable();
   private final NavigableSet<Long> boundaries;
   private final Gaps gaps = new Gaps();
+  private final List<SharedFloor> sharedFloors;
   private TopicSettings settings;
   private long settingsVersion;
   private long layoutVersion;
@@ -68,6 +70,7 @@ public final class Topic {
     this.nextNumber = topicHeader.nextNumber();
     this.floor = topicHeader.floor();
     this.boundaries = new TreeSet<>(topicHeader.boundaries());
+    this.sharedFloors = new ArrayList<>(topicHeader.sharedFloors());
     this.splits = topicHeader.splits();
   }
 
@@ -152,7 +155,13 @@ public final class Topic {
 
   public TopicLayout layout() {
     return new TopicLayout(
-        name, id, layoutVersion, ranges.values().stream().map(ActiveRange::keys).toList());
+        name,
+        id,
+        layoutVersion,
+        ranges.values().stream().map(ActiveRange::keys).toList(),
+        sharedFloors.stream()
+            .filter(shared -> !rangeAt(shared.keys().from()).keys().contains(shared.keys()))
+            .toList());
   }
 
   public TopicDescription describe(ClusterMap map, List<OfflineRange> lostSegments) {
@@ -240,8 +249,10 @@ public final class Topic {
     ending.clear();
     for (int i = 0; i < plan.successors().size(); i++) {
       KeyRange keys = plan.successors().get(i);
-      if (boundaries.size() < MAX_BOUNDARIES) {
-        boundaries.add(keys.from());
+      if (boundaries.size() < MAX_BOUNDARIES
+          && boundaries.add(keys.from())
+          && floor.at(keys.from()) > 0) {
+        sharedFloors.add(new SharedFloor(plan.keys(), floor.at(keys.from())));
       }
       Segment segment =
           new Segment(new SegmentId(id, nextNumber++), keys, start, placements.get(i));
@@ -297,7 +308,8 @@ public final class Topic {
             nextNumber,
             floor,
             List.copyOf(boundaries),
-            splits));
+            splits,
+            List.copyOf(sharedFloors)));
     ranges.values().forEach(range -> out.accept(new TopicSnapshotItem.Active(name, range)));
     out.accept(new TopicSnapshotItem.Producers(name, producers.save()));
     sealedSegments.save(name, out);

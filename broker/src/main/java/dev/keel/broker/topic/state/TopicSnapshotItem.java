@@ -7,6 +7,7 @@ import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.SharedFloor;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest;
 import java.util.List;
@@ -26,7 +27,8 @@ public sealed interface TopicSnapshotItem {
       long nextNumber,
       StepFunction floor,
       List<Long> boundaries,
-      long splits)
+      long splits,
+      List<SharedFloor> sharedFloors)
       implements TopicSnapshotItem {}
 
   @Tag(3)

@@ -229,7 +229,8 @@ public final class TopicStateMachine {
                 1,
                 StepFunction.ZERO,
                 List.of(),
-                0),
+                0,
+                List.of()),
             packing);
     topic.open(
         new SealPlan(KeyRange.ALL, KeyRange.cut(create.placements().size())),

@@ -72,7 +72,8 @@ record AgedVnodeState(AgePlan plan, List<DiskId> disks, long nowMillis) {
             active.id().number() + 1,
             StepFunction.ZERO,
             List.of(0L),
-            0));
+            0,
+            List.of()));
     items.add(
         new TopicSnapshotItem.Active(name, new ActiveRange(active, 1, 0, List.of(), null, false)));
     for (int from = 0; from < sealed; from += PACKING.segmentsPerPage()) {
