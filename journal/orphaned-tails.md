@@ -21,7 +21,7 @@ No rival was built. These were reasoned through:
 
 - **A tail is dropped** if no broker has a mark that shows the rollback: the backup lacks only the last second before the holder crashed, or a writer's last flush. The disks are then the same as
   after a plain failure of the writer. Only one more fsync before each acknowledgment could tell the two apart.
-- **A false alarm** comes if the holder never heard the boot in which a witness was fenced, did hear a later one, and that witness is lost in the second before the audit.
+- **A false alarm** comes if a witness restarts five times or more between its fence and the audit, the holder hears one of those later boots, and the witness is then lost before the audit.
 - **After `keel topic revive`** there are no witnesses. So every tail is reported, even one that nobody acknowledged, and once for each holder.
 - **A listed tail may end with records that were resent**, and so are in the topic too. A batch keeps only its last sequence number, so they cannot be matched.
 - **The entries of a disk that never returns stay** until their topics are deleted: one for each segment that was fenced without it.

@@ -5,7 +5,7 @@ identity, an acknowledged record can be sealed away. Only a peer can know better
 then held to the stories in `RolledBackDiskTest` and `BrokerStartupTest`.
 
 - **A count of units is not enough.** A copy that nobody catches at once writes on until it has passed the mark. So a mark names its boot,
-  the identity file notes where each run ended before the next writes anything, and a witness keeps the last three boots of each disk.
+  the identity file notes where each run ended before the next writes anything, and a witness keeps the last eight boots of each disk.
 - **Marks travel under the messages.** On gossip alone, the last acknowledgment before a crash would have no witness. A mark that has moved
   goes ahead of the next frame on every connection between brokers, so no kind of answer can forget it. The cost under load, one small frame
   for each flush and connection, has not been measured.

@@ -26,7 +26,6 @@ public record DiskIdentity(
   static final SingleRecordFile<DiskIdentity> FILE =
       new SingleRecordFile<>("identity", 3, Codec.of(DiskIdentity.class));
 
-  /** More than a peer keeps watermarks for. */
   private static final int RECENT_BOOTS = 4;
 
   static DiskIdentity fresh(BrokerId broker, @Nullable ClusterMap map, RandomGenerator random) {

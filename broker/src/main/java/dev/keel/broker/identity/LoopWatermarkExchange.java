@@ -40,6 +40,11 @@ final class LoopWatermarkExchange implements WatermarkExchange {
     return identity.history();
   }
 
+  @Override
+  public List<FlushWatermark> earlier() {
+    return identity.recentBoots().past();
+  }
+
   /** From now on, the watermark that is sent is at least this many units. */
   void raise(long units) {
     if (own == null || own.units() < units) {

@@ -13,7 +13,8 @@ import java.util.SequencedMap;
  * rolled-back disk.
  */
 final class PeerWatermarks {
-  private static final int BOOTS_PER_DISK = 3;
+  /** A new boot comes with up to four earlier ones, which together must not displace the rest. */
+  private static final int BOOTS_PER_DISK = 8;
 
   /** Disks that have left the roster are remembered too, since their backups may yet be started. */
   private static final int MAX_DISKS = 2048;

@@ -4,6 +4,7 @@ import dev.keel.protocol.cluster.DiskHistory;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.runtime.Connection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,14 @@ public interface WatermarkExchange {
 
   void onPeerWatermark(FlushWatermark watermark);
 
+  /**
+   * The watermarks at the ends of this broker's last few boots, oldest first. A connection begins
+   * with them, so that a peer that missed those boots knows that the present one follows them.
+   */
+  default List<FlushWatermark> earlier() {
+    return List.of();
+  }
+
   /** This broker's boots, if it has a disk. */
   default @Nullable DiskHistory history() {
     return null;
@@ -39,6 +48,9 @@ public interface WatermarkExchange {
       Connection connection, @Nullable FlushWatermark lastSent) {
     FlushWatermark own = own();
     if (own != null && !own.equals(lastSent)) {
+      if (lastSent == null) {
+        earlier().forEach(end -> connection.send(Frame.CODEC.encode(new Frame.Flushed(end))));
+      }
       connection.send(Frame.CODEC.encode(new Frame.Flushed(own)));
     }
     return own;

@@ -300,6 +300,41 @@ class OrphanedTailTest {
   }
 
   @Test
+  void norIfTheHolderHearsThatPeerOnlyAfterFurtherRestarts() {
+    cluster.publish("arrivals", "a1");
+    cluster.runFor(WHILE);
+    cluster.isolate(writer);
+    var unused = peer.produce(segment, 0, 1, "a2");
+    cluster.runFor(Duration.ofMillis(100));
+    writer.machine().kill();
+    follower.restart();
+    cluster.publish("arrivals", "a3");
+    cluster.world().heal();
+    follower.restart();
+    cluster.awaitStatus(ClusterStatus::isServing);
+    follower.restart();
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              if (Frame.CODEC.decode(sent.frame()) instanceof Frame.Call call
+                  && call.request() instanceof MeasureCopies
+                  && follower.machine().isRunning()) {
+                sent.hold(WHILE);
+              }
+            });
+
+    writer.start();
+    cluster.runFor(Duration.ofSeconds(3));
+    follower.machine().wipe();
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(status().orphanedTails()).isEmpty();
+    var tail = new ReadCopy(segment.id(), 1, 2, 1 << 20, true);
+    assertThat(cluster.await(peer.sendAfresh(writer, tail)).batches()).hasSize(1);
+  }
+
+  @Test
   void aReplicaThatIsBehindAWatermarkFailsTheAudit() {
     var unmatched = new FlushWatermark(segment.placement().writer(), new Boot(1), 1);
 
