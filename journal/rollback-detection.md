@@ -15,6 +15,13 @@ then held to the stories in `RolledBackDiskTest` and `BrokerStartupTest`.
 - **One road.** Whatever finds the disk unsound writes a note and has the broker begun again, within the process. The start that finds the
   note moves the files. So nothing running is ever told to let go of them.
 
+## What a start cannot wait for
+
+Of three brokers, one is dead and another starts. Whether that one was restored, only the dead one may know, and the two cases look the same to the others.
+Waiting for it would let one death and one restart stop the cluster. So a start waits for a quorum and for every peer that gossip holds to be alive, and no longer.
+A rollback that slips through can still seal acknowledged records out, and take Raft entries back. The records are kept as an orphaned tail, and
+their positions are [not used again](bugs/04-restore-skips-new-records.md).
+
 ## Several at once
 
 Two replicas that are quarantined together cost their vnode its majority. Waiting instead would not save it, since neither may vote, and

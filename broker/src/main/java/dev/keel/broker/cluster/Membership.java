@@ -201,12 +201,6 @@ public final class Membership {
     return connections;
   }
 
-  /** Whether this process has heard of that boot of a disk, or of an earlier one. */
-  public boolean hasSeen(DiskId disk, Boot boot) {
-    Boot first = members.firstBootOf(disk);
-    return first != null && !first.isAfter(boot);
-  }
-
   public IsolationDetector isolationDetector() {
     return isolationDetector;
   }

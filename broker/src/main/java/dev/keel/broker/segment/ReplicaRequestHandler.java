@@ -96,7 +96,8 @@ public final class ReplicaRequestHandler {
       done.refuse(ErrorCode.UNAVAILABLE, "This broker's copy of the segment is being mended.");
     } else {
       CopySummary summary = store.summary(segment.id());
-      store.afterFlush(() -> done.ok(new Fence.Fenced(summary, boots)));
+      store.afterFlush(
+          () -> done.ok(new Fence.Fenced(summary, boots, context.loop().wallMillis())));
     }
   }
 

@@ -9,18 +9,15 @@ import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.segment.Placement;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.rpc.ConnectionPool;
 import dev.keel.runtime.rpc.RetryBudget;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
  * The dependencies that the components of a topic leader share, for one term.
  *
  * @param replicas connections to the brokers' data planes
- * @param hasSeenWriter whether this process has heard of the boot that writes a placement
  */
 public record TopicContext(
     Loop loop,
@@ -31,8 +28,7 @@ public record TopicContext(
     ConnectionPool replicas,
     RetryBudget retries,
     VnodeEventLog events,
-    Supplier<ClusterView> view,
-    Predicate<Placement> hasSeenWriter) {
+    Supplier<ClusterView> view) {
   public ClusterMap map() {
     return view.get().map();
   }

@@ -6,12 +6,10 @@ import dev.keel.broker.monitoring.VnodeEventLog;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.segment.Placement;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.rpc.ConnectionPool;
 import dev.keel.runtime.rpc.RetryBudget;
 import dev.keel.runtime.rpc.VnodeRouter;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -30,5 +28,4 @@ public record ControlContext(
     CommitLinger commitLinger,
     VnodeEventLog events,
     MetadataSettings metadata,
-    Supplier<ClusterView> view,
-    Predicate<Placement> hasSeenWriter) {}
+    Supplier<ClusterView> view) {}

@@ -110,8 +110,7 @@ final class VnodeLeader {
                 context.replicas(),
                 context.retries(),
                 context.events(),
-                context.view(),
-                context.hasSeenWriter()));
+                context.view()));
     this.coordinator =
         new Coordinator(
             context.loop(),

@@ -174,6 +174,47 @@ class ClusterInitializerTest {
   }
 
   @SeededTest
+  void norDoTwoSetsWithTheSameSeedsThatHaveNeverMet(long seed) {
+    var world = new World(seed);
+    List<MembershipNode> nodes =
+        IntStream.range(0, 7).mapToObj(i -> new MembershipNode(world, "a" + i, "a" + i)).toList();
+    world.partition(
+        MembershipCluster.machines(nodes.subList(0, 3)),
+        MembershipCluster.machines(nodes.subList(3, 7)));
+    nodes.forEach(node -> node.start(nodes.get(0), nodes.get(3), nodes.get(4)));
+    world.runFor(WHILE);
+
+    nodes.getFirst().ask(INIT);
+    nodes.getLast().ask(INIT);
+
+    assertThat(clustersOf(nodes)).hasSize(1);
+    world.heal();
+    world.runUntil(() -> allSeeEachOther(nodes), WHILE);
+  }
+
+  @SeededTest
+  void aRestartDoesNotLetTheSideWithoutTheSeedsInitializeARival(long seed) {
+    var world = new World(seed);
+    List<MembershipNode> nodes =
+        IntStream.range(0, 7).mapToObj(i -> new MembershipNode(world, "a" + i, "a" + i)).toList();
+    MembershipNode[] seeds = {nodes.get(0), nodes.get(3), nodes.get(4)};
+    List<MembershipNode> few = nodes.subList(0, 3);
+    nodes.forEach(node -> node.start(seeds));
+    world.runFor(MOMENT);
+    world.partition(
+        MembershipCluster.machines(few), MembershipCluster.machines(nodes.subList(3, 7)));
+    world.runFor(WHILE);
+    nodes.getLast().ask(INIT);
+
+    few.forEach(node -> node.machine.kill());
+    few.forEach(node -> node.start(seeds));
+    world.runFor(WHILE);
+
+    assertThat(failureOf(nodes.getFirst().ask(INIT)).message()).contains("1 of the 3 seeds");
+    assertThat(clustersOf(nodes)).hasSize(1);
+  }
+
+  @SeededTest
   void newcomersThatMeetEachOtherFirstDoNotInitializeARivalToTheirSeed(long seed) {
     var world = new World(seed);
     MembershipNode member = MembershipCluster.form(world, "a", 3).getFirst();

@@ -28,6 +28,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * two brokers may each believe that they are the lowest. So before it initializes, a broker:
  *
  * <ol>
- *   <li>asks its seeds, since gossip may not yet have shown that one of them has a cluster;
+ *   <li>asks its seeds, since gossip may not yet have shown that one of them has a cluster, and
+ *       needs most of them;
  *   <li>marks its own member state as initializing;
  *   <li>exchanges member lists with every broker that is up, and every one so marked, up or not,
  *       and then with any others that their answers name;
@@ -104,17 +106,37 @@ public final class ClusterInitializer {
         : gossipMessenger.answerExchange(gossip);
   }
 
-  /** A seed that gives no answer is no obstacle: it may have died, or never have started. */
+  /**
+   * Some seeds may have died, or never have started. But most must answer or have been met, so that
+   * brokers with the same seeds have one in common, even after a restart has made them forget.
+   */
   private void askSeeds(Callback<?> refused, Runnable noneHasACluster) {
+    List<Address> distinct = seeds.stream().distinct().toList();
     Gather.each(
-        seeds,
+        distinct,
         gossipMessenger::canvass,
-        answers ->
-            answers.stream()
-                .flatMap(ClusterInitializer::failureIn)
-                .filter(failure -> failure.code() == ErrorCode.CONFLICT)
-                .findFirst()
-                .ifPresentOrElse(refused::fail, noneHasACluster));
+        answers -> {
+          long found =
+              IntStream.range(0, distinct.size())
+                  .filter(i -> answers.get(i) instanceof Result.Ok || hasMet(distinct.get(i)))
+                  .count();
+          if (answers.stream()
+              .flatMap(ClusterInitializer::failureIn)
+              .anyMatch(failure -> failure.code() == ErrorCode.CONFLICT)) {
+            refused.fail(alreadyInitialized());
+          } else if (!distinct.isEmpty() && 2 * found <= distinct.size()) {
+            refused.fail(
+                notYet(
+                    "Only %d of the %d seeds have been found: start the rest, or correct --seeds."
+                        .formatted(found, distinct.size())));
+          } else {
+            noneHasACluster.run();
+          }
+        });
+  }
+
+  private boolean hasMet(Address seed) {
+    return members.all().stream().anyMatch(member -> member.address().equals(seed));
   }
 
   private void decide(Init init, Set<DiskId> heard, Callback<ClusterMap> done) {

@@ -3,7 +3,6 @@ package dev.keel.broker.liveness.gossip;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.protocol.cluster.Address;
-import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.BrokerCondition;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.DiskId;
@@ -35,7 +34,6 @@ public final class MemberList {
   private final List<DiskId> up = new ArrayList<>();
   private final Map<Address, List<DiskId>> upAt = new HashMap<>();
   private final Map<BrokerId, DiskId> lastAlive = new HashMap<>();
-  private final Map<DiskId, Boot> firstBoots = new HashMap<>();
   private final Map<VnodeId, LeaderHint> leaders = new LinkedHashMap<>();
   private final BroadcastQueue<DiskId, MemberState> rumorNews = new BroadcastQueue<>();
   private final BroadcastQueue<VnodeId, LeaderHint> leaderNews = new BroadcastQueue<>();
@@ -52,7 +50,6 @@ public final class MemberList {
 
   public MemberList(MemberState self) {
     this.self = self;
-    firstBoots.put(self.disk(), self.boot());
     rumorNews.add(self.disk(), self);
   }
 
@@ -96,11 +93,6 @@ public final class MemberList {
   /** The disk that was last heard to be alive under a name. */
   public @Nullable MemberState lastAliveAs(BrokerId name) {
     return others.get(lastAlive.get(name));
-  }
-
-  /** The first boot of a disk that this process heard of. */
-  public @Nullable Boot firstBootOf(DiskId disk) {
-    return firstBoots.get(disk);
   }
 
   /** Everyone, dead or not, this broker included. */
@@ -229,7 +221,6 @@ public final class MemberList {
     if (!deadSince.isEmpty() && round - deadSince.firstEntry().getValue() > ROUNDS_TO_FORGET) {
       DiskId forgotten = deadSince.pollFirstEntry().getKey();
       others.remove(forgotten);
-      firstBoots.remove(forgotten);
       lastAlive.values().remove(forgotten);
       version++;
       changed();
@@ -262,7 +253,6 @@ public final class MemberList {
       }
     }
     MemberState before = others.put(disk, memberState);
-    firstBoots.putIfAbsent(disk, memberState.boot());
     indexByAddress(before, memberState);
     suspectSince.remove(disk);
     deadSince.remove(disk);

@@ -64,7 +64,7 @@ public final class OfflineRangeRevival {
                       .orElse(CopySummary.EMPTY);
               Stream<DiskId> lost =
                   range.replicas().stream().filter(disk -> !survivors.contains(disk));
-              done.ok(SegmentEnd.of(range.segment(), longest, lost, List.of()));
+              done.ok(SegmentEnd.of(range.segment(), longest, lost, List.of()).foundFrom(copies));
             }));
   }
 

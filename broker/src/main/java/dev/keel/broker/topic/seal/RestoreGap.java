@@ -1,17 +1,16 @@
 package dev.keel.broker.topic.seal;
 
-import dev.keel.broker.topic.TopicContext;
-import dev.keel.broker.topic.state.ActiveRange;
+import dev.keel.protocol.wire.DataRequest.Fence;
 import java.time.Instant;
 import java.util.List;
 
 /**
- * Keeps a cluster that was restored from a backup from using a position twice. From inside, a
- * restore looks just like a restart of all brokers. So whenever it may have been one, a range goes
- * on from a position that rises with the time faster than any range is written.
+ * Keeps a range from using a position twice after a restore from a backup. From inside, a restored
+ * disk looks just like one that was restarted. So when a seal rests on the word of such a disk, the
+ * range goes on from a position that rises with the time faster than any range is written.
  *
- * <p>The records that were written since the backup then lie in a gap, as after a revival. No
- * cursor from before the restore is beyond a new record, and no new record has an old one's id.
+ * <p>Any records that the restore took away then lie in a gap, as after a revival. No cursor from
+ * before it is beyond a new record, and no new record has an old one's id.
  */
 final class RestoreGap {
   private static final long ORIGIN_MILLIS = Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
@@ -24,12 +23,15 @@ final class RestoreGap {
 
   private RestoreGap() {}
 
-  /** No restore lies between a writer's boot and a process that has itself seen that boot. */
-  static long lowestStartAfter(List<ActiveRange> ending, TopicContext context) {
-    if (ending.stream().map(ActiveRange::placement).allMatch(context.hasSeenWriter())) {
+  /**
+   * The lowest start for the successor of a segment that these replicas have fenced. It goes by the
+   * earliest of their clocks, since a start in the future would leave no gap at a later restore.
+   */
+  static long lowestStartAfter(List<Fence.Fenced> replies) {
+    if (replies.stream().allMatch(reply -> reply.witness().past().isEmpty())) {
       return 0;
     }
-    return Math.clamp(context.loop().wallMillis() - ORIGIN_MILLIS, 0, MAX_MILLIS)
-        * POSITIONS_PER_MILLI;
+    long nowMillis = replies.stream().mapToLong(Fence.Fenced::wallMillis).min().orElseThrow();
+    return Math.clamp(nowMillis - ORIGIN_MILLIS, 0, MAX_MILLIS) * POSITIONS_PER_MILLI;
   }
 }

@@ -5,16 +5,30 @@ import dev.keel.protocol.cluster.BootHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.wire.DataRequest.Fence;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Where a seal has found that a segment ends, and the copies that may reach further. */
-record SegmentEnd(CopySummary summary, List<PossibleTail> tails) {
+/**
+ * Where a seal has found that a segment ends, and the copies that may reach further.
+ *
+ * @param lowestStart of its successor: see {@link RestoreGap}
+ */
+record SegmentEnd(CopySummary summary, List<PossibleTail> tails, long lowestStart) {
+  SegmentEnd(CopySummary summary, List<PossibleTail> tails) {
+    this(summary, tails, 0);
+  }
+
   static SegmentEnd of(
       Segment segment, CopySummary summary, Stream<DiskId> unheard, List<BootHistory> witnesses) {
     long end = Math.max(segment.start(), summary.end());
     return new SegmentEnd(
         summary,
         unheard.map(disk -> new PossibleTail(segment.id(), disk, end, witnesses)).toList());
+  }
+
+  /** The same end, as found from these replies and not from the segment's writer. */
+  SegmentEnd foundFrom(List<Fence.Fenced> replies) {
+    return new SegmentEnd(summary, tails, RestoreGap.lowestStartAfter(replies));
   }
 }

@@ -33,7 +33,7 @@ final class SegmentFencing {
   private final Runnable onFence;
   private final Callback<SegmentEnd> done;
   private final Map<DiskId, CopySummary> replies = new LinkedHashMap<>();
-  private final List<BootHistory> witnesses = new ArrayList<>();
+  private final List<Fence.Fenced> deciding = new ArrayList<>();
   private Map.@Nullable Entry<DiskId, CopySummary> longest;
   private int completeCopies;
   private int failures;
@@ -59,7 +59,7 @@ final class SegmentFencing {
   private void onFenced(DiskId replica, Fence.Fenced fenced) {
     CopySummary summary = fenced.copy();
     if (longest == null) {
-      witnesses.add(fenced.witness());
+      deciding.add(fenced);
     }
     onFence.run();
     replies.put(replica, summary);
@@ -93,7 +93,8 @@ final class SegmentFencing {
       Stream<DiskId> mayBeLonger =
           segment.placement().replicas().stream()
               .filter(disk -> !replies.containsKey(disk) || replies.get(disk).end() > end.end());
-      done.ok(SegmentEnd.of(segment, end, mayBeLonger, List.copyOf(witnesses)));
+      List<BootHistory> witnesses = deciding.stream().map(Fence.Fenced::witness).toList();
+      done.ok(SegmentEnd.of(segment, end, mayBeLonger, witnesses).foundFrom(deciding));
     }
   }
 

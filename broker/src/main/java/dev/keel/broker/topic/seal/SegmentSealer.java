@@ -236,7 +236,7 @@ public final class SegmentSealer {
                 sealJob.plan,
                 placements,
                 kept.stream().flatMap(end -> end.tails().stream()).toList(),
-                RestoreGap.lowestStartAfter(sealJob.ranges, context)),
+                kept.stream().mapToLong(SegmentEnd::lowestStart).max().orElse(0)),
             result -> {
               finishing.remove(sealJob);
               done.complete(result);

@@ -6,6 +6,7 @@ import dev.keel.client.GroupConsumer;
 import dev.keel.client.KeelClient;
 import dev.keel.client.Page;
 import dev.keel.client.Producer;
+import dev.keel.client.ProducerOptions;
 import dev.keel.client.ReadRecord;
 import dev.keel.client.Reader;
 import dev.keel.client.RecordId;
@@ -76,6 +77,17 @@ class RestoredClusterCursorsTest {
 
     assertThat(SimCluster.valuesOf(cluster.await(reader.poll(10, WAIT)).records()))
         .containsExactly("a-new");
+  }
+
+  @Test
+  void soDoesANamedProducer() {
+    Producer producer = application.producer(ProducerOptions.DEFAULT.named("feed", 1));
+    cluster.await(producer.send("arrivals", "a", "a-gone-3"));
+
+    restore();
+    cluster.await(producer.send("arrivals", "a", "a-new"));
+
+    assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsExactly("a-kept", "a-new");
   }
 
   @Test
