@@ -254,6 +254,7 @@ class OfflineRangeTest {
     doomed.forEach(broker -> broker.machine().cutPower());
     survivor.machine().pause();
     cluster.runFor(A_WHILE);
+    doomed.forEach(broker -> cluster.await(admin.drains().remove(broker.toString())));
     doomed.forEach(broker -> broker.machine().wipe());
     doomed.forEach(SimBroker::start);
     awaitOffline();
