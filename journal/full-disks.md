@@ -65,7 +65,7 @@ Three brokers, each on a tmpfs of 600 MiB, one run, on a shared machine.
   metadata's space. Members may still replace one another, so that reading goes on: a group may return to the size at which its coordinator found the disk full, or have two members for each topic.
   No space is reserved for those two. A new coordinator takes the sizes afresh.
 - Someone who takes each byte as it is freed can drain the reserve. The broker then stalls until there is room.
-- A file system that compresses zeros, or needs room to overwrite, gets no help from the reserve. One that
-  reports a lack of room only at the flush stops the broker.
+- A file system that reports a lack of room only at the flush stops the broker.
 - Retention deletes whole sealed segments, so it frees nothing of an active one until that is rolled.
-- If the device is filled while more is unsorted than the reserve holds, nothing is freed until that sort fits.
+
+The reserve has since grown to cover [sorts and the largest file](bugs/52-full-disk-behind-the-sorter.md).

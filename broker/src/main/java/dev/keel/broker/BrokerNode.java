@@ -95,7 +95,7 @@ public final class BrokerNode {
     directory = DataDirectory.claim(disk, settings.id(), controlLoop.random());
     directory.checkFeatureLevel(settings.featureLevels());
     Storage storage = recover(host, disk, settings, diskLoop.random());
-    disk.reserveFor(storage.metadataHeadroom());
+    disk.reserveFor(storage.metadataHeadroom(), storage.sortingReserve());
     DiskIdentity identity = directory.identity();
     healthMonitor =
         new HealthMonitor(host.newLoop("health"), identity.disk(), this::announceCondition);

@@ -12,6 +12,11 @@ public interface DiskFile extends AutoCloseable {
   /** Writes all that remains of {@code from}. */
   void write(long offset, ByteBuffer from);
 
+  /** Writes bytes that nobody will read, so that they take up their full size on the device. */
+  default void occupy(long offset, int bytes) {
+    write(offset, ByteBuffer.allocate(bytes));
+  }
+
   void truncate(long size);
 
   /**

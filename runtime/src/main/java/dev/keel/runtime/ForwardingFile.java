@@ -26,6 +26,11 @@ public abstract class ForwardingFile implements DiskFile {
   }
 
   @Override
+  public void occupy(long offset, int bytes) {
+    file.occupy(offset, bytes);
+  }
+
+  @Override
   public void truncate(long size) {
     file.truncate(size);
   }

@@ -41,6 +41,11 @@ final class JournalledSegmentStore implements SegmentStore {
   }
 
   @Override
+  public boolean reserveFor(long appendBytes) {
+    return localSegments.freeSpace().reserveFor(appendBytes);
+  }
+
+  @Override
   public boolean isFull() {
     return localSegments.freeSpace().isFull();
   }

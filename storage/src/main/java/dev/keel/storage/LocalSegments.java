@@ -23,6 +23,7 @@ import dev.keel.storage.sorted.SortedFileSettings;
 import dev.keel.storage.sorted.SortedRun;
 import dev.keel.storage.space.DiskUsage;
 import dev.keel.storage.space.FreeSpaceEstimate;
+import dev.keel.storage.space.SortingReserve;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -46,7 +47,7 @@ final class LocalSegments {
   private final WriteBufferIndex writeBufferIndex;
   private final long overloadBytes;
   private final SortedFileSettings sorted;
-  private final FreeSpaceEstimate freeSpace = new FreeSpaceEstimate();
+  private final FreeSpaceEstimate freeSpace;
   private SortedFileSet fileSet;
 
   LocalSegments(
@@ -55,7 +56,9 @@ final class LocalSegments {
       Checkpoint from,
       WriteBuffer writeBuffer,
       ChangeEncoder encoder,
-      ReadThreadPool readThreadPool) {
+      ReadThreadPool readThreadPool,
+      SortingReserve sortingReserve) {
+    this.freeSpace = new FreeSpaceEstimate(sortingReserve);
     this.encoder = encoder;
     this.data = data;
     this.readThreadPool = readThreadPool;

@@ -37,6 +37,12 @@ public interface SegmentStore {
   boolean isOverloaded();
 
   /**
+   * Whether space is reserved to sort an append of this size, even if something else fills the
+   * device. If not, the reserve grows, and the append should wait and ask again.
+   */
+  boolean reserveFor(long appendBytes);
+
+  /**
    * Whether the disk is so nearly full that new records must be refused. What is left is for Raft,
    * fences, and the work that frees space.
    */

@@ -13,6 +13,7 @@ import dev.keel.storage.journal.JournalFilePreallocator;
 import dev.keel.storage.journal.JournalFileStart;
 import dev.keel.storage.journal.JournalReplay;
 import dev.keel.storage.space.MetadataHeadroom;
+import dev.keel.storage.space.SortingReserve;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -21,7 +22,10 @@ import java.util.function.Supplier;
  * as long as its host does.
  */
 public record Storage(
-    RaftLogStore raftLogs, SegmentStore segments, MetadataHeadroom metadataHeadroom) {
+    RaftLogStore raftLogs,
+    SegmentStore segments,
+    MetadataHeadroom metadataHeadroom,
+    SortingReserve sortingReserve) {
   /**
    * Replays the journal on the calling thread, and starts the I/O threads. All that it recovers is
    * durable.
@@ -43,6 +47,7 @@ public record Storage(
     // After a kill, the directory entries that recovery relies on may not be durable yet.
     disk.flushDirectory();
     MetadataHeadroom metadata = new MetadataHeadroom();
+    SortingReserve sortingReserve = new SortingReserve();
     Supplier<Checkpoint> checkpoints =
         Checkpoint.read(disk, settings.sorted(), metadata::setCheckpointBytes);
     Checkpoint checkpoint = checkpoints.get();
@@ -55,7 +60,8 @@ public record Storage(
     WriteBuffer writeBuffer = settings.newWriteBuffer();
     ChangeEncoder encoder = new ChangeEncoder(writeBuffer);
     LocalSegments localSegments =
-        new LocalSegments(data, settings, checkpoint, writeBuffer, encoder, readThreadPool);
+        new LocalSegments(
+            data, settings, checkpoint, writeBuffer, encoder, readThreadPool, sortingReserve);
     JournalFilePreallocator preallocator =
         new JournalFilePreallocator(disk, sorterLoop, settings.journal(), keepFrom.number());
     WriteBufferSorter sorter =
@@ -68,6 +74,7 @@ public record Storage(
             preallocator,
             localSegments,
             metadata,
+            sortingReserve,
             damageNotifier);
     RaftLogRewriteRequests requests = new RaftLogRewriteRequests(control);
     Scrubber scrubber = new Scrubber(disk, sorterLoop, sorter, preallocator, damageNotifier);
@@ -100,6 +107,7 @@ public record Storage(
     return new Storage(
         new JournalledRaftLogStore(control, journal, next.unit(), requests, recovery.raftLogs()),
         segments,
-        metadata);
+        metadata,
+        sortingReserve);
   }
 }

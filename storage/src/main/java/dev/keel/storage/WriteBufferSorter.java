@@ -20,6 +20,7 @@ import dev.keel.storage.sorted.SortedFileSet;
 import dev.keel.storage.sorted.UnsortedBatches;
 import dev.keel.storage.space.DiskUsage;
 import dev.keel.storage.space.MetadataHeadroom;
+import dev.keel.storage.space.SortingReserve;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -62,6 +63,7 @@ final class WriteBufferSorter {
   private final JournalFilePreallocator preallocator;
   private final LocalSegments localSegments;
   private final MetadataHeadroom metadata;
+  private final SortingReserve sortingReserve;
   private final SegmentCatalog catalog;
   private final CatalogArchiver archiver;
   private final Compactor compactor;
@@ -87,6 +89,7 @@ final class WriteBufferSorter {
       JournalFilePreallocator preallocator,
       LocalSegments localSegments,
       MetadataHeadroom metadata,
+      SortingReserve sortingReserve,
       DamageNotifier damageNotifier) {
     this.disk = disk;
     this.loop = loop;
@@ -94,6 +97,7 @@ final class WriteBufferSorter {
     this.preallocator = preallocator;
     this.localSegments = localSegments;
     this.metadata = metadata;
+    this.sortingReserve = sortingReserve;
     this.catalog = from.catalog();
     this.compactor =
         new Compactor(
@@ -111,6 +115,7 @@ final class WriteBufferSorter {
     this.keepFrom = from.keepFrom();
     this.sortedUnits = from.sortedUnits();
     this.checkpointedUnits = sortedUnits;
+    sortingReserve.setLargestFileBytes(compactor.largestFileBytes());
     from.fileSet().retainedFiles().forEach(this::retain);
     damageNotifier.onSortedFile(loop, compactor::markDamaged);
   }
@@ -202,6 +207,8 @@ final class WriteBufferSorter {
       }
       retryNeeded = false;
     } catch (DiskFullException e) {
+      // It could free nothing before this sort, and may hold the space that the sort needs.
+      compactor.abortCompaction();
       preallocator.deleteReusable();
     }
     localSegments.publishSpace(measure(), sortedBytes);
@@ -308,8 +315,13 @@ final class WriteBufferSorter {
    * quotas.
    */
   private DiskUsage measure() {
+    sortingReserve.setLargestFileBytes(compactor.largestFileBytes());
     long metadataKeptBytes = metadata.keptFromMetadata(settings.headroomBytes());
-    return new DiskUsage(retryNeeded ? 0 : disk.freeBytes(), keptBytes(), metadataKeptBytes);
+    return new DiskUsage(
+        retryNeeded ? 0 : disk.freeBytes(),
+        keptBytes(),
+        metadataKeptBytes,
+        localSegments.freeSpace().isFull());
   }
 
   private long keptBytes() {

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 
 class FullDiskTest {
   private static final long CAPACITY = 2 << 20;
+  private static final long FIXED_RESERVE_BYTES = StorageSettings.TINY.headroomBytes() / 2;
   private static final SegmentId FIRST = segment(1, 0);
   private static final List<SegmentId> FIVE =
       LongStream.range(0, 5).mapToObj(topic -> segment(topic + 1, 0)).toList();
@@ -68,6 +69,32 @@ class FullDiskTest {
 
     assertThat(fixture.segments().isFull()).isFalse();
     assertThat(fixture.readOn(FIRST, 0)).isEqualTo(kept);
+  }
+
+  @Test
+  void soDoesDeletingAFiftieth() {
+    List<SegmentId> fifty =
+        LongStream.range(0, 50).mapToObj(topic -> segment(topic + 1, 0)).toList();
+    fixture.fill(fifty, 20, 1_000);
+    takeAllThatTheReserveCanSpare();
+    long before = sortedBytes();
+
+    fixture.segments().delete(fifty.getLast());
+    fixture.idle();
+
+    assertThat(before - sortedBytes()).isGreaterThan(before / 100);
+  }
+
+  @Test
+  void aFileLargerThanTheFixedReserveIsRewrittenThoughSomethingElseFilledTheDevice() {
+    fixture.fill(FIVE, 1, 200_000);
+    takeAllThatTheReserveCanSpare();
+    long before = sortedBytes();
+
+    fixture.segments().delete(FIRST);
+    fixture.idle();
+
+    assertThat(before - sortedBytes()).isGreaterThanOrEqualTo(200_000);
   }
 
   @Test
@@ -154,7 +181,7 @@ class FullDiskTest {
     fixture.fill(FIVE, 1, 200_000);
     fixture.idle();
 
-    drive.limitTo(drive.usedBytes() + 900_000);
+    drive.limitTo(drive.usedBytes() - drive.sizeOf("reserve") + FIXED_RESERVE_BYTES + 900_000);
     fixture.idle();
 
     assertThat(fixture.segments().isFull()).isTrue();
@@ -177,12 +204,28 @@ class FullDiskTest {
     fixture.cutPowerAndRestart();
     fixture.idle();
     List<String> files = fixture.files(FileKind.SORTED);
+    fixture.machine.cutPower();
+    drive.truncate("reserve", FIXED_RESERVE_BYTES);
     fixture.fillToTheLastByte();
+    fixture.start();
 
     fixture.segments().delete(FIRST);
     fixture.idle();
 
     assertThat(fixture.files(FileKind.SORTED)).contains(files.get(0)).doesNotContain(files.get(1));
+  }
+
+  private void takeAllThatTheReserveCanSpare() {
+    for (int i = 0; i < 3; i++) {
+      fixture.idle();
+      fixture.fillToTheLastByte();
+    }
+    fixture.idle();
+    assertThat(fixture.segments().isFull()).isTrue();
+  }
+
+  private long sortedBytes() {
+    return fixture.files(FileKind.SORTED).stream().mapToLong(drive::sizeOf).sum();
   }
 
   private List<Batch> fillUp() {

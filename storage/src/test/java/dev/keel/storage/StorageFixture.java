@@ -67,7 +67,7 @@ final class StorageFixture {
           Disk disk = reserving ? new ReservedDisk(device, main, settings.headroomBytes()) : device;
           var storage = Storage.open(host, disk, control, data, settings, units -> {});
           if (disk instanceof ReservedDisk reserved) {
-            reserved.reserveFor(storage.metadataHeadroom());
+            reserved.reserveFor(storage.metadataHeadroom(), storage.sortingReserve());
           }
           main.execute(() -> running = new Running(storage, control, data));
         });

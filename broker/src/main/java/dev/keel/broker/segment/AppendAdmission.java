@@ -9,11 +9,13 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 
 /**
- * Queues appends, producers' and replicas' alike, while the store is overloaded, and admits them in
- * order of arrival. If they were refused instead, free capacity would go to whichever retry came
- * first, and the sender that had backed off for longest would be the least likely to get it.
+ * Queues appends, producers' and replicas' alike, while the store is overloaded or reserves space
+ * for them, and admits them in order of arrival. If they were refused instead, free capacity would
+ * go to whichever retry came first, and the sender that had backed off for longest would be the
+ * least likely to get it.
  */
 final class AppendAdmission {
   static final Failure OVERLOADED =
@@ -41,11 +43,13 @@ final class AppendAdmission {
 
   private final Loop loop;
   private final BooleanSupplier overloaded;
+  private final LongPredicate reserved;
   private final Deque<Queued> queue = new ArrayDeque<>();
   private long queuedBytes;
   private boolean checking;
 
-  AppendAdmission(Loop loop, BooleanSupplier overloaded) {
+  AppendAdmission(Loop loop, BooleanSupplier overloaded, LongPredicate reserved) {
+    this.reserved = reserved;
     this.loop = loop;
     this.overloaded = overloaded;
   }
@@ -56,7 +60,7 @@ final class AppendAdmission {
    */
   void admit(long recordBytes, Callback<?> done, Runnable append) {
     long limit = recordBytes < LARGE_APPEND_BYTES ? MAX_QUEUED_BYTES : MAX_QUEUED_BYTES_FOR_LARGE;
-    if (queue.isEmpty() && !overloaded.getAsBoolean()) {
+    if (queue.isEmpty() && !overloaded.getAsBoolean() && reserved.test(recordBytes)) {
       append.run();
     } else if (queuedBytes >= limit) {
       done.fail(OVERLOADED);
@@ -78,7 +82,7 @@ final class AppendAdmission {
   private void check() {
     checking = false;
     if (!overloaded.getAsBoolean()) {
-      while (!queue.isEmpty()) {
+      while (!queue.isEmpty() && reserved.test(queue.element().bytes())) {
         removeOldest().append().run();
       }
     }

@@ -41,7 +41,9 @@ public final class SegmentWriters implements ConnectionPool.Listener {
     this.context = context;
     this.shedder = new LoadShedder(context, writing);
     this.loads = new LoadReporter(context, shedder);
-    this.admission = new AppendAdmission(context.loop(), context.store()::isOverloaded);
+    this.admission =
+        new AppendAdmission(
+            context.loop(), context.store()::isOverloaded, context.store()::reserveFor);
     this.followerDropLimiter = new RepairRateLimiter(context.loop());
     this.announcementTimer = new AnnouncementTimer(context.loop());
     this.clock = new TimestampClock(context.loop(), context.self(), context.peers());

@@ -22,7 +22,8 @@ class AppendAdmissionTest {
   private final List<String> admitted = new ArrayList<>();
   private final List<String> refused = new ArrayList<>();
   private boolean overloaded = true;
-  private final AppendAdmission admission = new AppendAdmission(loop, () -> overloaded);
+  private final AppendAdmission admission =
+      new AppendAdmission(loop, () -> overloaded, bytes -> true);
 
   @Test
   void queuedAppendsAreAdmittedTogetherInOrderOfArrival() {

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -52,6 +53,14 @@ final class RealFile implements DiskFile {
           transfer(offset, from, channel::write);
           return from;
         });
+  }
+
+  /** A file system may compress zeros, or leave a hole for them. */
+  @Override
+  public void occupy(long offset, int bytes) {
+    byte[] noise = new byte[bytes];
+    ThreadLocalRandom.current().nextBytes(noise);
+    write(offset, ByteBuffer.wrap(noise));
   }
 
   @Override

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keel.common.Bytes;
 import dev.keel.runtime.DiskFile;
 import dev.keel.runtime.DiskFullException;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.BufferPoolMXBean;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.zip.DeflaterOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -64,6 +66,20 @@ class RealDiskTest {
     assertThat(modeOf(data)).isEqualTo("rwx------");
     assertThat(modeOf(data.resolve("cached"))).isEqualTo("rw-------");
     assertThat(modeOf(data.resolve("uncached"))).isEqualTo("rw-------");
+  }
+
+  @Test
+  void occupiedSpaceCannotBeCompressed() throws IOException {
+    try (RealDisk disk = RealDisk.open(root);
+        DiskFile file = disk.open("reserve")) {
+      file.occupy(0, 100_000);
+    }
+
+    var compressed = new ByteArrayOutputStream();
+    try (var out = new DeflaterOutputStream(compressed)) {
+      Files.copy(root.resolve("reserve"), out);
+    }
+    assertThat(compressed.size()).isGreaterThanOrEqualTo(100_000);
   }
 
   @Test

@@ -67,8 +67,16 @@ record CompactionPolicy(SortedFileSettings settings, DiskUsage usage, DeadBytes 
         .or(() -> nextMergeOfOld(files.subList(0, old)));
   }
 
+  /** How much must be dead. Thousands of topics share a file, so one may be a tiny part of it. */
+  int deadDivisor() {
+    if (!usage.isTight()) {
+      return 2;
+    }
+    return usage.refusesRecords() ? Integer.MAX_VALUE : 16;
+  }
+
   private long worthFreeing(SortedFile file) {
-    return Math.ceilDiv(file.bytes(), usage.isTight() ? 16 : 2);
+    return Math.ceilDiv(file.bytes(), deadDivisor());
   }
 
   private Optional<List<SortedFile>> nextWithSeveralRuns(List<SortedFile> full) {

@@ -35,7 +35,7 @@ public final class Compactor {
   private final ReclaimQueue reclaimQueue;
   private SortedFileSet fileSet;
   private long largestFileBytes;
-  private boolean wasTight;
+  private int deadDivisor = Integer.MAX_VALUE;
   private long nextNumber;
   private @Nullable Compaction compaction;
 
@@ -196,7 +196,8 @@ public final class Compactor {
     }
   }
 
-  private void abortCompaction() {
+  /** Gives back the space of the compaction that is under way, if any. */
+  public void abortCompaction() {
     if (compaction != null) {
       compaction.abort();
       compaction = null;
@@ -205,11 +206,12 @@ public final class Compactor {
 
   /** A tight disk lowers the thresholds, so the files that were passed over are looked at again. */
   private CompactionPolicy policyFor(DiskUsage usage) {
-    if (usage.isTight() && !wasTight) {
+    var policy = new CompactionPolicy(settings, usage, deadBytes);
+    if (policy.deadDivisor() > deadDivisor) {
       fileSet.files().forEach(reclaimQueue::add);
     }
-    wasTight = usage.isTight();
-    return new CompactionPolicy(settings, usage, deadBytes);
+    deadDivisor = policy.deadDivisor();
+    return policy;
   }
 
   private boolean beginNextTask(CompactionPolicy policy) {

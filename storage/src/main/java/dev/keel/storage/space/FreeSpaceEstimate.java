@@ -13,12 +13,23 @@ public final class FreeSpaceEstimate {
   /** An unsorted record takes space in the journal, and then again in a sorted file. */
   private static final int WRITES_PER_RECORD = 2;
 
-  private DiskUsage usage = new DiskUsage(Long.MAX_VALUE, 0, 0);
+  private final SortingReserve reserve;
+  private DiskUsage usage = new DiskUsage(Long.MAX_VALUE, 0, 0, false);
   private long unsortedBytes;
-  private boolean full;
+  private volatile boolean full;
 
+  public FreeSpaceEstimate(SortingReserve reserve) {
+    this.reserve = reserve;
+  }
+
+  /** Any loop may ask. */
   public boolean isFull() {
     return full;
+  }
+
+  /** A full disk has nothing more to reserve, and its appends are refused instead. */
+  public boolean reserveFor(long appendBytes) {
+    return full || reserve.request(WRITES_PER_RECORD * appendBytes);
   }
 
   public boolean isFullForMetadata() {
@@ -43,6 +54,7 @@ public final class FreeSpaceEstimate {
   }
 
   private void update() {
+    reserve.setUnsortedBytes(WRITES_PER_RECORD * unsortedBytes);
     boolean wasFull = full;
     full = leftBytes() < usage.keptBytes() + (wasFull ? usage.marginBytes() : 0);
     if (full && !wasFull) {

@@ -3,23 +3,24 @@ package dev.keel.storage.space;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
 import dev.keel.runtime.DiskFullException;
-import java.nio.ByteBuffer;
 
 /**
- * A file of zeros that reserves disk space. It shrinks when the device is full, and grows back when
- * space is free. Any loop may use it.
+ * A file that reserves disk space. It shrinks when the device is full, and grows back when space is
+ * free. Any loop may use it.
  */
 final class ReserveFile {
   static final String NAME = "reserve";
 
-  private static final int STEPS = 64;
+  private static final int STEP_BYTES = 1 << 20;
+  private static final int MOST_UNFLUSHED_BYTES = 8 << 20;
   private static final int RELEASE_MARGIN_DIVISOR = 4096;
 
   private final Disk disk;
   private final long usualBytes;
   private volatile long bytes;
+  private long unflushedBytes;
 
-  /** It grows and shrinks by small parts of {@code usualBytes}. */
+  /** It shrinks by small parts of {@code usualBytes}. */
   ReserveFile(Disk disk, long usualBytes) {
     this.disk = disk;
     this.usualBytes = usualBytes;
@@ -49,23 +50,40 @@ final class ReserveFile {
     return true;
   }
 
+  synchronized void shrinkTo(long targetBytes) {
+    var unused = release(bytes, targetBytes);
+  }
+
   /** Takes one step towards a size, and says whether another is worth trying. */
   synchronized boolean growTowards(long targetBytes) {
     long wantedBytes = targetBytes - bytes;
     if (wantedBytes <= 0) {
       return false;
     }
-    long stepBytes = Math.min(Math.min(wantedBytes, usualBytes / STEPS), disk.freeBytes());
+    long stepBytes = Math.min(Math.min(wantedBytes, STEP_BYTES), disk.freeBytes());
     if (stepBytes == 0) {
       return false;
     }
     try (DiskFile file = disk.open(NAME)) {
-      file.write(file.size(), ByteBuffer.allocate(Math.toIntExact(stepBytes)));
-      file.flush();
+      file.occupy(file.size(), Math.toIntExact(stepBytes));
       bytes = file.size();
-      return true;
+      unflushedBytes += stepBytes;
     } catch (DiskFullException e) {
       return false;
+    }
+    if (unflushedBytes >= MOST_UNFLUSHED_BYTES) {
+      flush();
+    }
+    return true;
+  }
+
+  /** Written space is held at once. A flush only keeps it through a power cut, so it can wait. */
+  synchronized void flush() {
+    if (unflushedBytes > 0) {
+      unflushedBytes = 0;
+      try (DiskFile file = disk.open(NAME)) {
+        file.flush();
+      }
     }
   }
 }

@@ -9,8 +9,10 @@ import dev.keel.storage.format.FileKind;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A disk that draws on a {@link ReserveFile} when the device is full, whoever filled it.
@@ -28,9 +30,11 @@ public final class ReservedDisk implements Disk {
   private final long coreBytes;
   private final long halfHeadroomBytes;
   private final AtomicLong writtenBytes = new AtomicLong();
+  private final AtomicBoolean replenishing = new AtomicBoolean();
   private volatile MetadataHeadroom metadata = new MetadataHeadroom();
+  private volatile @Nullable SortingReserve sorting;
 
-  /** The reserve grows on {@code loop}, up to half of the headroom and the metadata's headroom. */
+  /** The reserve grows on {@code loop}, up to half of the headroom, and then as storage needs. */
   public ReservedDisk(Disk disk, Loop loop, long headroomBytes) {
     this.disk = disk;
     this.loop = loop;
@@ -40,13 +44,16 @@ public final class ReservedDisk implements Disk {
     loop.execute(
         () -> {
           replenish();
-          loop.every(PERIOD, this::replenish);
+          loop.every(PERIOD, this::adjust);
         });
   }
 
-  /** Adds the metadata's headroom to the reserve. It is known only once storage is recovered. */
-  public void reserveFor(MetadataHeadroom headroom) {
+  /** Adds to the reserve what is known only once storage is recovered. */
+  public void reserveFor(MetadataHeadroom headroom, SortingReserve sortingReserve) {
     metadata = headroom;
+    sorting = sortingReserve;
+    sortingReserve.holdIn(
+        () -> Math.max(0, reserve.bytes() - coreBytes - headroom.bytes()), this::replenishSoon);
   }
 
   /** Counts as much of the reserve as any file may have. */
@@ -85,14 +92,14 @@ public final class ReservedDisk implements Disk {
               disk.rename(from, to);
               return to;
             });
-    loop.execute(this::replenish);
+    replenishSoon();
   }
 
   /** What this frees is taken back at once, before another user of the device can have it. */
   @Override
   public void delete(String name) {
     disk.delete(name);
-    loop.execute(this::replenish);
+    replenishSoon();
   }
 
   @Override
@@ -100,14 +107,40 @@ public final class ReservedDisk implements Disk {
     disk.flushDirectory();
   }
 
+  /** What a past burst needed is given back before it would fill the device. */
+  private void adjust() {
+    reserve.flush();
+    SortingReserve recovered = sorting;
+    if (recovered != null && disk.freeBytes() < halfHeadroomBytes) {
+      reserve.shrinkTo(targetBytes(halfHeadroomBytes));
+      recovered.forgetPeak();
+    }
+    replenishSoon();
+  }
+
+  private void replenishSoon() {
+    if (!replenishing.getAndSet(true)) {
+      loop.execute(this::replenish);
+    }
+  }
+
   /** A broker that has written little has little to sort or to free, and needs little reserve. */
   private void replenish() {
+    replenishing.set(false);
     long forWrittenBytes = coreBytes * (1 + Math.ceilDiv(writtenBytes.get(), coreBytes));
     long fixedBytes = Math.min(forWrittenBytes, halfHeadroomBytes);
     metadata.setFixedReserveBytes(fixedBytes);
-    if (reserve.growTowards(fixedBytes + metadata.bytes())) {
-      loop.execute(this::replenish);
+    if (reserve.growTowards(targetBytes(fixedBytes))) {
+      replenishSoon();
     }
+  }
+
+  /** In whole cores, so that each small append does not cost a write. */
+  private long targetBytes(long fixedBytes) {
+    SortingReserve recovered = sorting;
+    long sortingBytes = recovered == null ? 0 : recovered.wantedBytes(halfHeadroomBytes / 2);
+    return metadata.bytes()
+        + Math.max(fixedBytes, coreBytes * (1 + Math.ceilDiv(sortingBytes, coreBytes)));
   }
 
   private <T> T retryWithReserve(String name, long bytes, Supplier<T> attempt) {
