@@ -101,6 +101,14 @@ public final class Drive {
     disk.limitTo(capacityBytes);
   }
 
+  /**
+   * Makes a share of all writes stop short for want of space, overwrites included, as on a
+   * copy-on-write file system that is nearly full. Zero ends the fault.
+   */
+  public void refuseWrites(double share) {
+    disk.refuseWrites(share);
+  }
+
   public void removeLimit() {
     disk.limitTo(SimulatedDisk.UNLIMITED_BYTES);
   }

@@ -31,6 +31,7 @@ final class SimulatedDisk implements Disk {
   private List<Edit> edits = new ArrayList<>();
   private SortedMap<String, Inode> current = new TreeMap<>();
   private long capacityBytes = UNLIMITED_BYTES;
+  private double refusedWriteShare;
 
   SimulatedDisk(Device device, RandomGenerator random) {
     this.random = random;
@@ -95,6 +96,10 @@ final class SimulatedDisk implements Disk {
 
   long usedBytes() {
     return current.values().stream().mapToLong(Inode::length).sum();
+  }
+
+  void refuseWrites(double share) {
+    refusedWriteShare = share;
   }
 
   void limitTo(long bytes) {
@@ -179,6 +184,9 @@ final class SimulatedDisk implements Disk {
     public void write(long offset, ByteBuffer from) {
       long growth = offset + from.remaining() - inode.length();
       long excess = growth > 0 ? growth - freeBytes() : 0;
+      if (refusedWriteShare > 0 && from.hasRemaining() && random.nextDouble() < refusedWriteShare) {
+        excess = Math.max(excess, random.nextInt(from.remaining()) + 1);
+      }
       if (excess > 0) {
         int fitting = (int) Math.max(0, from.remaining() - excess);
         inode().write(offset, from.slice(from.position(), fitting));

@@ -1,26 +1,30 @@
 package dev.keel.lab.cluster.simulation;
 
+import dev.keel.client.Producer;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.Incompressible;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.simulator.Drive;
 import dev.keel.storage.format.FileKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Shows that a full cluster can be emptied. The fault phase fills one disk at a time and soon gives
- * the room back, so it cannot. This makes more metadata than the reserve's usual size, fills every
- * disk for good, restarts every broker, and demands that a deletion frees its topic's space.
+ * Shows that a full cluster can be emptied. The fault phase fills one disk at a time and gives the
+ * room back, so it cannot. This makes more metadata than the reserve's usual size, fills every disk
+ * for good under load, restarts every broker, and demands that a deletion frees its topic's space.
  */
 final class FullClusterCheck {
   private static final String BULK = "bulk";
   private static final String VALUE = "x" + Incompressible.text(999);
+  private static final String LOAD = "load";
   private static final int RECORDS = 100;
+  private static final int RECORDS_A_BURST = 500;
+  private static final int LOAD_SECONDS = 20;
+  private static final int FILLS = 3;
   private static final int TOPICS = 1_500;
   private static final int TOPICS_AT_ONCE = 100;
   private static final int ATTEMPTS = 10;
@@ -35,17 +39,14 @@ final class FullClusterCheck {
 
   void run() {
     cluster.createTopic(BULK);
+    cluster.createTopic(LOAD, TopicSettings.DEFAULT.withMinRanges(16));
     for (int i = 0; i < RECORDS; i++) {
       cluster.publish(BULK, VALUE);
     }
     makeMetadata();
     cluster.runFor(Duration.ofSeconds(5));
 
-    for (SimBroker broker : brokers) {
-      Drive drive = broker.machine().drive();
-      drive.limitTo(drive.usedBytes());
-    }
-    cluster.runFor(Duration.ofSeconds(3));
+    fillUnderLoad();
     brokers.forEach(broker -> broker.machine().cutPower());
     brokers.forEach(SimBroker::start);
     cluster.runFor(Duration.ofSeconds(10));
@@ -57,6 +58,25 @@ final class FullClusterCheck {
         throw new AssertionError("A deletion frees nothing in a full cluster.");
       }
       cluster.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  /** The neighbour comes back for whatever a broker gives up of its reserve. */
+  private void fillUnderLoad() {
+    try (Producer producer = cluster.client().producer()) {
+      for (int second = 0; second < LOAD_SECONDS; second++) {
+        for (int i = 0; i < RECORDS_A_BURST; i++) {
+          var unused = producer.send(LOAD, "k" + i, VALUE);
+        }
+        Duration before = Duration.ofMillis(cluster.world().random().nextInt(1, 50));
+        cluster.runFor(before);
+        if (second >= 1 && second <= FILLS) {
+          brokers.stream()
+              .map(broker -> broker.machine().drive())
+              .forEach(drive -> drive.limitTo(drive.usedBytes()));
+        }
+        cluster.runFor(Duration.ofSeconds(1).minus(before));
+      }
     }
   }
 

@@ -37,8 +37,26 @@ final class SimDiskFaults {
     this.diskDamageLimit = diskDamageLimit;
   }
 
-  /** A neighbour takes all the room, or so much that the broker's own writes soon do. */
   void fill(SimBroker victim) {
+    if (random.oneIn(3)) {
+      refuseWrites(victim.machine());
+    } else {
+      takeRoom(victim);
+    }
+  }
+
+  private void refuseWrites(Machine machine) {
+    int percent = random.oneIn(3) ? 100 : random.scale(1, 100);
+    context
+        .activeFaults()
+        .begin(FaultEffect.DISK, machine, "no space for " + percent + "% of writes")
+        .undoneBy(() -> machine.drive().refuseWrites(0))
+        .endAfter(random.millis(500, 10_000));
+    machine.drive().refuseWrites(percent / 100.0);
+  }
+
+  /** A neighbour takes all the room, or so much that the broker's own writes soon do. */
+  private void takeRoom(SimBroker victim) {
     Machine machine = victim.machine();
     Drive drive = machine.drive();
     long headroom = context.cluster().storage().headroomBytes();
@@ -48,7 +66,7 @@ final class SimDiskFaults {
         .activeFaults()
         .begin(FaultEffect.DISK, machine, left + " bytes left")
         .undoneBy(drive::removeLimit)
-        .endAfter(random.millis(500, 10_000));
+        .endAfter(random.millis(500, random.oneIn(3) ? 120_000 : 10_000));
     drive.limitTo(drive.usedBytes() + left);
   }
 
