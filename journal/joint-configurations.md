@@ -36,7 +36,7 @@ to leave would lead a group of which it is no voter.
 ## Evidence
 
 The fuzzer has a second mode (`Mover`). It swaps, grows and shrinks under all its faults, destroys removed members, then takes a whole zone away and demands progress, with no excuse.
-Seeds 0 to 19,999 passed in both modes with patches up to 26, and 20,000 to 34,999 with patches up to 28. It notices each of these faults:
+Seeds 0 to 19,999 passed in both modes with patches up to 26, and 20,000 to 84,999 with patches up to 28. It notices each of these faults:
 
 | Put in on purpose | Seeds that fail with moves | Of those, by lost progress |
 |---|---|---|
