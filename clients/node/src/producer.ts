@@ -3,7 +3,7 @@ import { setImmediate as nextTurn } from "node:timers/promises";
 import type { Brokers } from "./brokers.js";
 import { afterUnknownAttempt, hasCode, KeelError } from "./errors.js";
 import type { NewRecord } from "./generated/keel/v1/NewRecord.js";
-import { Keel } from "./methods.js";
+import { Admin, Keel } from "./methods.js";
 import { RequestStream } from "./request-stream.js";
 
 const MAX_RECORD_BYTES = 8 << 20;
@@ -31,10 +31,13 @@ interface PendingBatch {
  * storing anything twice. Records of one key keep the order in which they were sent.
  */
 export class Producer {
+  readonly #brokers: Brokers;
   readonly #stream;
   readonly #topic: string;
   readonly #name = randomUUID();
   readonly #onClose: () => void;
+  /** Quoted in each request, so that a topic that was made again takes no resend. */
+  #topicId?: string;
   #sequence = 0;
   #bufferedBytes = 0;
   #closed = false;
@@ -46,6 +49,7 @@ export class Producer {
 
   /** @internal */
   constructor(brokers: Brokers, topic: string, onClose: () => void) {
+    this.#brokers = brokers;
     this.#stream = new RequestStream(brokers, Keel.Produce);
     this.#topic = topic;
     this.#onClose = onClose;
@@ -129,23 +133,35 @@ export class Producer {
 
   /** An attempt may take only the batch's first part. The rest follows under the same numbers. */
   async #publish(batch: PendingRecord[]): Promise<void> {
+    let idIsOld = this.#topicId !== undefined;
+    let conflict = false;
     // How many of the remaining records an earlier attempt has carried, and so may have stored.
     for (let offered = 0; batch.length > 0;) {
       const wasOffered = offered > 0;
       const head = { topic: this.#topic, producer: this.#name, sequence: this.#sequence };
       let part = batch;
       try {
+        this.#topicId ??= (await this.#brokers.call(Admin.DescribeTopic, { name: this.#topic })).id;
         const { ids } = await this.#stream
           .exchange((pace) => {
             part = firstPartOf(batch, pace.limit(BATCH_BYTES));
             offered = Math.max(offered, part.length);
-            return { ...head, records: part.map((pending) => pending.record) };
+            const records = part.map((pending) => pending.record);
+            return { ...head, topicId: this.#topicId, records };
           })
           // A failed part may have been stored, so its numbers are never used again.
           .finally(() => (this.#sequence += part.length));
         part.forEach((pending, i) => pending.resolve(ids[i] || undefined));
       } catch (error) {
         this.#stream.endCall();
+        if (error instanceof KeelError && error.code === "CONFLICT") {
+          // The topic may have been made again. Only what was never stored may follow it.
+          conflict = true;
+          if (idIsOld && !wasOffered && error.outcome === "refused") {
+            [this.#topicId, idIsOld, offered] = [undefined, false, 0];
+            continue;
+          }
+        }
         if (part.length > 1 && hasCode(error, "TOO_LARGE")) {
           // Nothing was stored. Halving finds the record at fault, and spares the others.
           await this.#publish(part.slice(0, part.length >> 1));
@@ -156,6 +172,9 @@ export class Producer {
       }
       batch = batch.slice(part.length);
       offered -= part.length;
+    }
+    if (conflict) {
+      this.#topicId = undefined;
     }
   }
 }

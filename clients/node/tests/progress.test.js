@@ -4,7 +4,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Metadata, Server, ServerCredentials, status } from "@grpc/grpc-js";
 import { Client } from "keel-client";
-import { Keel } from "../dist/methods.js";
+import { Admin, Keel } from "../dist/methods.js";
 
 const [SERVING, NOT_SERVING] = [Buffer.from([8, 1]), Buffer.from([8, 2])];
 const asIs = (bytes) => bytes;
@@ -16,6 +16,7 @@ const oneRecord = () => ({ records: [{}], cursor: "after" });
 const membership = () => ({ member: {}, token: {} });
 const HEALTHY = {
   Check: () => SERVING,
+  DescribeTopic: () => ({ id: "1" }),
   Produce: store,
   Read: oneRecord,
   Consume: oneRecord,
@@ -30,7 +31,7 @@ async function connect(context, timeoutMs, ...brokers) {
   const addresses = [];
   for (const [i, server] of servers.entries()) {
     for (const [name, answer] of Object.entries({ ...HEALTHY, ...brokers[i] })) {
-      const { path, responseSerialize, requestDeserialize } = Keel[name] ?? CHECK;
+      const { path, responseSerialize, requestDeserialize } = Keel[name] ?? Admin[name] ?? CHECK;
       const serve = async (call) => {
         try {
           for await (const request of call.iterator({ destroyOnReturn: false })) {
@@ -117,6 +118,32 @@ test("a backlog is sent in smaller requests, under the same numbers", async (con
   await Promise.all(numbers.map((number) => producer.send(`${number}`, Buffer.alloc(100_000))));
 
   assert.deepEqual(stored, numbers);
+});
+
+test("only a record that was never stored follows a topic that was made again", async (context) => {
+  const failure = (code, outcome) => {
+    const metadata = Metadata.fromHttp2Headers({ "keel-code": code, "keel-outcome": outcome });
+    return Promise.reject({ code: status.ABORTED, metadata });
+  };
+  const stored = [];
+  let id = 1;
+  const client = await connect(context, 20_000, {
+    DescribeTopic: () => ({ id: `${id}` }),
+    Produce(request) {
+      if (request.topicId && request.topicId !== `${id}`) {
+        return failure("CONFLICT", "refused");
+      }
+      stored.push(`${request.records[0].value} in ${id++}`);
+      return id === 3 ? failure("UNAVAILABLE", "unknown") : store(request);
+    },
+  });
+  const producer = client.producer("t");
+
+  await producer.send("k", "first");
+  await assert.rejects(producer.send("k", "second"), { code: "CONFLICT", outcome: "unknown" });
+  await producer.send("k", "third");
+
+  assert.deepEqual(stored, ["first in 1", "second in 2", "third in 3"]);
 });
 
 test("a backlog is read in smaller pages", async (context) => {

@@ -8,6 +8,7 @@ from . import keel_pb2
 from .errors import KeelError
 from .pace import Pace
 
+_DESCRIBE = "Admin.DescribeTopic"
 _MAX_RECORD_BYTES = 8 << 20
 _BATCH_BYTES = 2 << 20
 _BUFFER_BYTES = 32 << 20
@@ -145,18 +146,28 @@ class Producer:
         def attempt(channel):
             nonlocal part
             part = batch[: self._count_for_request(batch)]
+            if not self._head.topic_id:
+                name = keel_pb2.Name(name=self._head.topic)
+                self._head.topic_id = self._brokers.call_once(channel, _DESCRIBE, name).id
             request = keel_pb2.ProduceRequest(records=[pending.record for pending in part])
             request.MergeFrom(self._head)
             with self._pace.transfer():
                 return self._brokers.call_once(channel, "Keel.Produce", request)
 
-        was_cut = False
+        was_cut = conflict = False
+        id_is_old = bool(self._head.topic_id)
         while batch:
             part, ids, error = batch, None, None
             try:
                 ids = self._brokers.retry(attempt).ids
             except Exception as thrown:
                 error = thrown
+            if getattr(error, "code", None) == "CONFLICT":
+                # The topic may have been made again. Only what was never stored may follow it.
+                conflict = True
+                if id_is_old and not was_cut and error.outcome == "refused":
+                    self._head.topic_id, id_is_old = "", False
+                    continue
             # A failed part may have been stored, so its numbers are never used again.
             self._head.sequence += len(part)
             if len(part) > 1 and getattr(error, "code", None) == "TOO_LARGE":
@@ -168,6 +179,8 @@ class Producer:
             else:
                 self._complete(part, ids, error)
             batch, was_cut = batch[len(part) :], True
+        if conflict:
+            self._head.topic_id = ""
 
     def _complete(self, records, ids, error):
         with self._changed:

@@ -16,8 +16,8 @@ ANY_PINGS = [("grpc.http2.max_ping_strikes", 0)]
 SERVING, NOT_SERVING = b"\x08\x01", b"\x08\x02"
 
 
-def fail(call, code):
-    call.set_trailing_metadata([("keel-code", code), ("keel-outcome", "refused")])
+def fail(call, code, outcome="refused"):
+    call.set_trailing_metadata([("keel-code", code), ("keel-outcome", outcome)])
     call.abort(grpc.StatusCode.ABORTED, code)
 
 
@@ -183,6 +183,33 @@ class SharedProducerTest(ScriptedTest):
 
         self.assertIn("cannot flush", str(in_callback.result(PATIENCE)))
         in_background(producer.flush).result(PATIENCE)
+
+
+class RemadeTopicTest(ScriptedTest):
+    def test_only_a_record_that_was_never_stored_follows_a_topic_that_was_made_again(self):
+        stored = []
+
+        def describe(request, call):
+            return keel_pb2.Topic(id=str(len(stored))).SerializeToString()
+
+        def store_and_remake(request, call):
+            produce = keel_pb2.ProduceRequest.FromString(request)
+            if produce.topic_id not in ("", str(len(stored))):
+                fail(call, "CONFLICT")
+            stored.append(produce.records[0].value)
+            if len(stored) == 2:
+                fail(call, "UNAVAILABLE", "unknown")
+            return store(request, call)
+
+        broker = Broker(DescribeTopic=describe, Produce=store_and_remake)
+        producer = self.connect(broker).producer("t")
+
+        producer.send("k", "first").result(PATIENCE)
+        error = producer.send("k", "second").exception(PATIENCE)
+        producer.send("k", "third").result(PATIENCE)
+
+        self.assertEqual(stored, [b"first", b"second", b"third"])
+        self.assertEqual((error.code, error.outcome), ("CONFLICT", "unknown"))
 
 
 if __name__ == "__main__":

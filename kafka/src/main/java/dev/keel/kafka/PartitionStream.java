@@ -4,8 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.keel.client.ProducerOptions;
 import dev.keel.client.internal.produce.KeelProducer;
-import dev.keel.client.internal.produce.SequenceRules;
+import dev.keel.client.internal.produce.NameTerms;
 import dev.keel.common.Done;
+import dev.keel.protocol.segment.SequenceRules;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -51,16 +52,18 @@ final class PartitionStream {
   private final ConnectionContext context;
   private final String topic;
   private final String name;
+  private final @Nullable String owner;
   private final WriterCheck writers;
   private @Nullable Run run;
 
   /** The lowest number that has failed since the last run began. The next must not skip it. */
   private long firstFailed = Long.MAX_VALUE;
 
-  PartitionStream(ConnectionContext context, String topic, String name) {
+  PartitionStream(ConnectionContext context, String topic, String name, @Nullable String owner) {
     this.context = context;
     this.topic = topic;
     this.name = name;
+    this.owner = owner;
     this.writers = new WriterCheck(context, topic);
   }
 
@@ -73,8 +76,10 @@ final class PartitionStream {
     }
     Run current = runFor(batch);
     CompletableFuture<?> earlier = current.stored;
+    // Asking at once as well lets the waits for several failing partitions overlap.
     CompletableFuture<Sent> begun =
-        turn.thenComposeAsync(ready -> awaitIfOverdue(current, earlier), context.thread())
+        CompletableFuture.allOf(turn, writers.require(batch))
+            .thenComposeAsync(ready -> awaitIfOverdue(current, earlier), context.thread())
             .thenComposeAsync(ready -> writers.require(batch), context.thread())
             .thenApplyAsync(ready -> new Sent(send(current, batch)), context.thread());
     current.stored = CompletableFuture.allOf(earlier, begun.thenCompose(Sent::stored));
@@ -110,8 +115,9 @@ final class PartitionStream {
       close();
       firstFailed = Long.MAX_VALUE;
       ProducerOptions options = ProduceResponder.OPTIONS.named(name, first);
-      current =
-          new Run(context.client().producer(options, new SequenceRules(beginsEpoch, null)), first);
+      // Kafka's requests cannot say which topic of this name they were first sent to.
+      NameTerms terms = new NameTerms(owner, new SequenceRules(beginsEpoch, null, true));
+      current = new Run(context.client().producer(options, terms), first);
       run = current;
     } else if (current == null || first != current.nextSequence) {
       // The batches between may have gone through another listener. The producer must reconnect,

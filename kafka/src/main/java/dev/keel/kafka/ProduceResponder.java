@@ -12,6 +12,7 @@ import dev.keel.protocol.topic.NameRules;
 import dev.keel.runtime.access.Principal;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,19 @@ final class ProduceResponder {
 
   private static final long HEAP_BYTES_PER_STREAM = 2 << 10;
 
-  private record StreamId(long producerId, String topic, int partition) {
+  private record StreamId(long producerId, String topic, int partition)
+      implements Comparable<StreamId> {
+    private static final Comparator<StreamId> ORDER =
+        Comparator.comparingLong(StreamId::producerId)
+            .thenComparing(StreamId::topic)
+            .thenComparingInt(StreamId::partition);
+
+    /** Keeps a map fast, though a client chooses ids whose hashes collide. */
+    @Override
+    public int compareTo(StreamId other) {
+      return ORDER.compare(this, other);
+    }
+
     /** Kafka numbers each partition's records apart, as Keel does each topic's. */
     String producerName() {
       return "kafka/" + producerId + "/" + partition;
@@ -90,7 +103,7 @@ final class ProduceResponder {
           authorize(caller, topic.name());
           DecodedBatch batch = decode(topic.name(), partition, decoder, exchange);
           caller.produceQuota().charge(batch.uncompressedBytes(), System.nanoTime());
-          batches.add(store(topic.name(), batch, result, exchange));
+          batches.add(store(topic.name(), batch, caller, result, exchange));
         } catch (ApiException refusal) {
           result
               .setErrorCode(Errors.forException(refusal).code())
@@ -144,10 +157,14 @@ final class ProduceResponder {
   }
 
   private CompletableFuture<?> store(
-      String topic, DecodedBatch batch, PartitionProduceResponse result, KafkaExchange exchange) {
+      String topic,
+      DecodedBatch batch,
+      Principal caller,
+      PartitionProduceResponse result,
+      KafkaExchange exchange) {
     CompletableFuture<?> stored =
         batch.isIdempotent()
-            ? storeOnce(new StreamId(batch.producerId(), topic, result.index()), batch)
+            ? storeOnce(new StreamId(batch.producerId(), topic, result.index()), batch, caller)
             : batch.sendWith(unnumberedProducerOf(topic), topic);
     return stored.exceptionally(
         thrown -> {
@@ -165,14 +182,16 @@ final class ProduceResponder {
         });
   }
 
-  private CompletableFuture<Done> storeOnce(StreamId id, DecodedBatch batch) {
+  private CompletableFuture<Done> storeOnce(StreamId id, DecodedBatch batch, Principal caller) {
     if (!streams.containsKey(id)) {
       reserveStream();
     }
     PartitionStream.Progress progress =
         streams
             .computeIfAbsent(
-                id, unused -> new PartitionStream(context, id.topic(), id.producerName()))
+                id,
+                unused ->
+                    new PartitionStream(context, id.topic(), id.producerName(), caller.owner()))
             .store(batch, lastBegun);
     lastBegun = progress.begun();
     return progress.acknowledged();

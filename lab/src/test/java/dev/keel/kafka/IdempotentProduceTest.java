@@ -61,6 +61,20 @@ class IdempotentProduceTest {
   }
 
   @Test
+  void aBatchThatADeletedTopicStoredIsNotStoredAgainInItsNamesake() {
+    cluster.createTopic(TOPIC);
+    assertThat(answer(connect(), 0, 0, "a")).isEqualTo(Errors.NONE);
+    cluster.await(cluster.admin().deleteTopic(TOPIC));
+    cluster.createTopic(TOPIC);
+
+    ProduceResponder connection = connect();
+    assertThat(answer(connection, 0, 0, "a")).isEqualTo(Errors.NONE);
+    assertThat(answer(connection, 0, 1, "b")).isEqualTo(Errors.NONE);
+
+    assertThat(stored()).containsExactly("b");
+  }
+
+  @Test
   void allOfAProducersEpochsTakeOneName() {
     cluster.createTopic(TOPIC);
     for (int first = 1; first < 50_000; first += 1000) {

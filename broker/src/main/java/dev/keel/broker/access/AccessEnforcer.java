@@ -117,7 +117,8 @@ public final class AccessEnforcer implements RpcHandler {
   }
 
   private <R> void authorize(
-      ServerConnection caller, Principal principal, Request<R> request, Callback<R> done) {
+      ServerConnection caller, Principal principal, Request<R> sent, Callback<R> done) {
+    Request<R> request = ProducerOwnership.apply(principal.owner(), sent);
     Failure refusal = rights.of(request).enforce(principal);
     if (refusal != null) {
       done.fail(refusal);

@@ -19,6 +19,7 @@ import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.SequenceRules;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.TopicRequest.ClaimName;
@@ -131,7 +132,7 @@ class ProducerBudgetTest {
   }
 
   private boolean claim(Topic topic, int name) {
-    var request = new ClaimName(topic.name(), null, new ProducerId(name), 1, true);
+    var request = new ClaimName(topic.name(), new ProducerId(name), 1, SequenceRules.DEFAULT);
     return apply(new TopicCommand.Claim(topic.id(), request, 0));
   }
 

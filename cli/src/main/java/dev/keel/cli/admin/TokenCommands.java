@@ -32,14 +32,20 @@ import picocli.CommandLine.Parameters;
     footer = "  keel token create feeds --allow produce:topic:arrivals")
 public final class TokenCommands {
   /** A token in a listing. */
-  record Listed(long id, String name, List<String> rights, @Nullable Long bytesPerSecond) {
+  record Listed(
+      long id,
+      String name,
+      List<String> rights,
+      @Nullable Long bytesPerSecond,
+      @Nullable String owner) {
     static Listed of(AccessToken token) {
       AccessPolicy policy = token.policy();
       return new Listed(
           token.id(),
           policy.name(),
           policy.rules().stream().map(AccessRule::toString).toList(),
-          policy.bytesPerSecond() == AccessPolicy.NO_QUOTA ? null : policy.bytesPerSecond());
+          policy.bytesPerSecond() == AccessPolicy.NO_QUOTA ? null : policy.bytesPerSecond(),
+          policy.owner());
     }
   }
 
@@ -80,10 +86,17 @@ public final class TokenCommands {
               paramLabel = "SIZE",
               description =
                   "How much it may produce each second at each broker, and consume. Default: any amount.")
-          @Nullable ByteSize quota) {
+          @Nullable ByteSize quota,
+      @Option(
+              names = "--owner",
+              paramLabel = "NAME",
+              description =
+                  "Share producers' names with the tokens of this owner, to replace one. Default: its own name.")
+          @Nullable String owner) {
     ArgumentConverters.require(quota == null || quota.bytes() > 0, "Give --quota a size above 0.");
     long bytesPerSecond = quota == null ? AccessPolicy.NO_QUOTA : quota.bytes();
-    String secret = ask(tokens -> tokens.create(name, rules, bytesPerSecond));
+    String secret =
+        ask(tokens -> tokens.create(new AccessPolicy(name, rules, bytesPerSecond, owner)));
     output.print(Map.of("token", secret), secret);
   }
 
@@ -95,7 +108,7 @@ public final class TokenCommands {
         token ->
             table.row(
                 token.id(),
-                token.name(),
+                token.owner() == null ? token.name() : token.name() + " (" + token.owner() + ")",
                 Objects.toString(token.bytesPerSecond(), "any"),
                 String.join(" ", token.rights())));
     output.print(Map.of("tokens", tokens), table.toString());

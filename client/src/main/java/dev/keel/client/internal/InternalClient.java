@@ -21,7 +21,7 @@ import dev.keel.client.internal.group.Heartbeats;
 import dev.keel.client.internal.group.KeelConsumer;
 import dev.keel.client.internal.produce.InFlightWindows;
 import dev.keel.client.internal.produce.KeelProducer;
-import dev.keel.client.internal.produce.SequenceRules;
+import dev.keel.client.internal.produce.NameTerms;
 import dev.keel.client.internal.read.KeelReader;
 import dev.keel.client.internal.read.RecordStreams;
 import dev.keel.client.internal.session.ClientSession;
@@ -139,11 +139,11 @@ public final class InternalClient implements KeelClient {
 
   @Override
   public Producer producer(ProducerOptions options) {
-    return producer(options, SequenceRules.DEFAULT);
+    return producer(options, NameTerms.DEFAULT);
   }
 
-  public KeelProducer producer(ProducerOptions options, SequenceRules rules) {
-    return new KeelProducer(session, inFlightWindows, options, rules);
+  public KeelProducer producer(ProducerOptions options, NameTerms terms) {
+    return new KeelProducer(session, inFlightWindows, options, terms);
   }
 
   /** The ranges that have any of these keys, and a writer. */

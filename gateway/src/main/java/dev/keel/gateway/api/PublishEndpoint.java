@@ -4,7 +4,7 @@ import dev.keel.client.Producer;
 import dev.keel.client.ProducerOptions;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.client.internal.produce.KeelProducer;
-import dev.keel.client.internal.produce.SequenceRules;
+import dev.keel.client.internal.produce.NameTerms;
 import dev.keel.common.Done;
 import dev.keel.common.KeelException;
 import dev.keel.common.Outcome;
@@ -13,7 +13,9 @@ import dev.keel.gateway.http.PendingResponse;
 import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.segment.SequenceRules;
 import dev.keel.runtime.access.ByteQuota;
+import dev.keel.runtime.access.Principal;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -47,7 +49,8 @@ final class PublishEndpoint {
             .clusterAdmin()
             .view()
             .exceptionally(PublishEndpoint::nothingWasSent)
-            .thenComposeAsync(view -> send(publishRequest, view.map().maxRecordBytes()), thread)
+            .thenComposeAsync(
+                view -> send(publishRequest, request.caller(), view.map().maxRecordBytes()), thread)
             .whenCompleteAsync((done, thrown) -> share.release(), thread)
             .thenApply(done -> Map.of("count", publishRequest.records().size())));
   }
@@ -56,13 +59,15 @@ final class PublishEndpoint {
     throw Failure.of((KeelException) thrown).withOutcome(Outcome.REFUSED).toException();
   }
 
-  private CompletableFuture<Done> send(PublishRequest publishRequest, int maxRecordBytes) {
+  private CompletableFuture<Done> send(
+      PublishRequest publishRequest, Principal caller, int maxRecordBytes) {
     publishRequest.requireRecordsWithin(maxRecordBytes);
     ProducerOptions idempotentOptions = publishRequest.idempotentOptions();
     if (idempotentOptions == null) {
       return sendWith(shared.forTopic(publishRequest.topic()), publishRequest);
     }
-    try (KeelProducer named = client.producer(idempotentOptions, SequenceRules.DEFAULT)) {
+    NameTerms terms = new NameTerms(caller.owner(), SequenceRules.DEFAULT);
+    try (KeelProducer named = client.producer(idempotentOptions, terms)) {
       // The report comes first, or the caller's next request would seem to skip numbers. The
       // records are stored even if it fails.
       return sendWith(named, publishRequest)

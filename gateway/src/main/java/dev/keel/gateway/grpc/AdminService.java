@@ -95,6 +95,7 @@ record AdminService(ClusterAdmin admin) {
     TopicSettings settings = topic.settings();
     return Topic.newBuilder()
         .setName(topic.name().value())
+        .setId(Long.toHexString(topic.id().value()))
         .setMinRanges(settings.minRanges())
         .setRetentionMs(settings.retentionMillis())
         .setRetentionBytes(settings.retentionBytes())

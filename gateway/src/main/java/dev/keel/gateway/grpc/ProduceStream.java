@@ -6,6 +6,7 @@ import dev.keel.client.Producer;
 import dev.keel.client.Receipt;
 import dev.keel.client.RecordId;
 import dev.keel.client.internal.InternalClient;
+import dev.keel.client.internal.produce.NameTerms;
 import dev.keel.common.Done;
 import dev.keel.common.KeelException;
 import dev.keel.common.Outcome;
@@ -16,6 +17,8 @@ import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.protocol.access.Permission;
 import dev.keel.protocol.access.Right;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.segment.SequenceRules;
+import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.runtime.access.Principal;
 import io.grpc.ServerCall;
@@ -144,6 +147,9 @@ final class ProduceStream extends ServedCall<ProduceResponse> {
     if (message.getProducer().isEmpty() == message.hasSequence()) {
       throw GrpcErrors.badRequest("'producer' and 'sequence' go together: give both or neither.");
     }
+    if (!message.getTopicId().isEmpty() && !message.hasSequence()) {
+      throw GrpcErrors.badRequest("'topic_id' needs a 'producer'.");
+    }
     ProduceRequest.Builder head = message.toBuilder().clearRecords();
     if (expected != null && !expected.equals(head.build())) {
       throw GrpcErrors.badRequest(
@@ -160,11 +166,23 @@ final class ProduceStream extends ServedCall<ProduceResponse> {
       return shared.forTopic(message.getTopic());
     }
     if (named == null) {
+      TopicId topic = topicIdOf(message);
       named =
           client.producer(
-              SharedProducer.OPTIONS.named(message.getProducer(), message.getSequence()));
+              SharedProducer.OPTIONS.named(message.getProducer(), message.getSequence()),
+              new NameTerms(caller.owner(), new SequenceRules(true, topic, false)));
     }
     return named;
+  }
+
+  private static @Nullable TopicId topicIdOf(ProduceRequest message) {
+    try {
+      return message.getTopicId().isEmpty()
+          ? null
+          : new TopicId(Long.parseUnsignedLong(message.getTopicId(), 16));
+    } catch (NumberFormatException malformed) {
+      throw GrpcErrors.badRequest("'topic_id' must be the 'id' of a topic's description.");
+    }
   }
 
   private void answer(InFlight request) {

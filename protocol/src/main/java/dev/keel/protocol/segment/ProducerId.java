@@ -25,6 +25,11 @@ public record ProducerId(long value) implements Comparable<ProducerId> {
     return hashedWith(ByteBuffer.allocate(Long.BYTES).putLong(incarnation).array());
   }
 
+  /** What this identity stands for when the access tokens of that owner use it. */
+  public ProducerId ownedBy(String owner) {
+    return hashedWith(owner.getBytes(UTF_8));
+  }
+
   /** The hash is one-way, so no choice of the inputs gives another producer's identity. */
   private ProducerId hashedWith(byte[] suffix) {
     try {

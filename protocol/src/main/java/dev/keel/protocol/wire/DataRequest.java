@@ -62,6 +62,10 @@ public sealed interface DataRequest<R> extends Request<R> {
       this(segment, producer, previous, sequences, records, BatchFlags.NONE, null);
     }
 
+    public Produce from(ProducerId other) {
+      return new Produce(segment, other, previous, sequences, records, flags, claim);
+    }
+
     /** The identity under which the records are stored. */
     public ProducerId storedAs() {
       return claim == null ? producer : producer.in(claim.incarnation());

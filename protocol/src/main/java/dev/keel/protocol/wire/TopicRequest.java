@@ -13,6 +13,7 @@ import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.SequenceRules;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.Lag;
 import dev.keel.protocol.topic.OfflineRange;
@@ -133,15 +134,12 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
 
   /**
    * A named producer begins to send. It fails with {@code CONFLICT} if {@code first} is below the
-   * name's floor, if there is no room for a new name, or if the topic has another identity.
+   * name's floor, or if there is no room for a new name.
    *
    * @param first the number of its first record
-   * @param maySkip what to do unless all the name's earlier records are known to be stored: raise
-   *     the floor to {@code first}, or fail with {@code BAD_REQUEST}
    */
   @Tag(260)
-  record ClaimName(
-      TopicName topic, @Nullable TopicId id, ProducerId name, long first, boolean maySkip)
+  record ClaimName(TopicName topic, ProducerId name, long first, SequenceRules rules)
       implements TopicRequest<NameClaim> {}
 
   /**

@@ -174,6 +174,7 @@ public final class Authenticator {
   }
 
   private static TokenState unrestricted(String name, Bytes hash) {
-    return new TokenState(name, ALL_RIGHTS, AccessPolicy.NO_QUOTA, hash);
+    return new TokenState(
+        name, name.equals(BOOTSTRAP) ? name : null, ALL_RIGHTS, AccessPolicy.NO_QUOTA, hash);
   }
 }

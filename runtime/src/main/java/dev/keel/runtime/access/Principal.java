@@ -29,6 +29,14 @@ public final class Principal {
     return state.name();
   }
 
+  /**
+   * Whose producer identities it uses. Null where there are no tokens, and for the gateways, which
+   * apply their own callers'.
+   */
+  public @Nullable String owner() {
+    return state.owner();
+  }
+
   public boolean isRevoked() {
     return state.isRevoked();
   }

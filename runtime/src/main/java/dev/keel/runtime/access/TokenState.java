@@ -7,10 +7,12 @@ import java.security.MessageDigest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What all the callers with one access token share at a broker: its quotas and its revocation. */
 final class TokenState {
   private final String name;
+  private final @Nullable String owner;
   private final List<AccessRule> rules;
   private final Bytes hash;
   private final ByteQuota produceQuota;
@@ -21,13 +23,20 @@ final class TokenState {
   TokenState(AccessToken token) {
     this(
         token.policy().name(),
+        token.policy().ownerOrName(),
         token.policy().rules(),
         token.policy().bytesPerSecond(),
         token.hash());
   }
 
-  TokenState(String name, List<AccessRule> rules, long bytesPerSecond, Bytes hash) {
+  TokenState(
+      String name,
+      @Nullable String owner,
+      List<AccessRule> rules,
+      long bytesPerSecond,
+      Bytes hash) {
     this.name = name;
+    this.owner = owner;
     this.rules = rules;
     this.hash = hash;
     this.produceQuota = new ByteQuota(bytesPerSecond);
@@ -36,6 +45,10 @@ final class TokenState {
 
   String name() {
     return name;
+  }
+
+  @Nullable String owner() {
+    return owner;
   }
 
   List<AccessRule> rules() {

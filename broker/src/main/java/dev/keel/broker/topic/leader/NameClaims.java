@@ -26,7 +26,7 @@ final class NameClaims {
     Result<NameClaim> answer = topic.producers().answerWithoutChange(request);
     if (request.first() < 1 || request.first() > MAX_SEQUENCE) {
       done.refuse(ErrorCode.BAD_REQUEST, "The sequence number is out of range.");
-    } else if (request.id() != null && !request.id().equals(topic.id())) {
+    } else if (request.rules().topic() != null && !topic.id().equals(request.rules().topic())) {
       done.refuse(ErrorCode.CONFLICT, "The topic has been deleted and made again.");
     } else if (answer != null) {
       done.complete(answer);

@@ -5,6 +5,7 @@ import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.wire.TopicRequest.ClaimName;
 
 /**
  * What a topic knows of one name. Every record from {@code floor} up to {@code next} is stored.
@@ -19,10 +20,17 @@ public record NamedProducer(
     long floor,
     long next,
     StepFunction ahead,
-    long usedByMillis) {
-  static NamedProducer startingAt(ProducerId name, long incarnation, long first) {
+    long usedByMillis,
+    boolean outlivesTopic) {
+  static NamedProducer of(ClaimName claim, long incarnation) {
     return new NamedProducer(
-        name, incarnation, first, first, StepFunction.NONE, ProducerTable.UNDATED);
+        claim.name(),
+        incarnation,
+        claim.first(),
+        claim.first(),
+        StepFunction.NONE,
+        ProducerTable.UNDATED,
+        claim.rules().outlivesTopic());
   }
 
   /** The identity that its batches bear. */
@@ -46,7 +54,7 @@ public record NamedProducer(
   NamedProducer storedBelow(long sequence) {
     long raised = Math.max(next, sequence);
     StepFunction left = ahead.map(last -> last < raised ? StepFunction.ABSENT : last);
-    return new NamedProducer(name, incarnation, floor, raised, left, usedByMillis);
+    return new NamedProducer(name, incarnation, floor, raised, left, usedByMillis, outlivesTopic);
   }
 
   /**
@@ -55,15 +63,15 @@ public record NamedProducer(
   NamedProducer skippedTo(long sequence) {
     NamedProducer raised = storedBelow(sequence);
     return new NamedProducer(
-        name, incarnation, raised.next, raised.next, raised.ahead, usedByMillis);
+        name, incarnation, raised.next, raised.next, raised.ahead, usedByMillis, outlivesTopic);
   }
 
   NamedProducer sealed(KeyRange keys, long last) {
     StepFunction raised = last < next ? ahead : ahead.max(StepFunction.over(keys, last));
-    return new NamedProducer(name, incarnation, floor, next, raised, usedByMillis);
+    return new NamedProducer(name, incarnation, floor, next, raised, usedByMillis, outlivesTopic);
   }
 
   NamedProducer dated(long millis) {
-    return new NamedProducer(name, incarnation, floor, next, ahead, millis);
+    return new NamedProducer(name, incarnation, floor, next, ahead, millis, outlivesTopic);
   }
 }

@@ -87,7 +87,7 @@ public final class ProducerTable {
     } else if (claim.first() < known.floor()) {
       return Result.failed(NameClaim.NUMBER_PASSED);
     } else if (claim.first() > known.next()) {
-      return claim.maySkip() ? null : Result.failed(GAP);
+      return claim.rules().maySkip() ? null : Result.failed(GAP);
     }
     return known.usedByMillis() == UNDATED ? Result.ok(known.claim()) : null;
   }
@@ -100,7 +100,7 @@ public final class ProducerTable {
     }
     NamedProducer known = names.get(claim.name());
     if (known == null) {
-      add(NamedProducer.startingAt(claim.name(), incarnation, claim.first()));
+      add(NamedProducer.of(claim, incarnation));
     } else {
       use(claim.first() > known.next() ? known.skippedTo(claim.first()) : known);
     }
@@ -141,6 +141,13 @@ public final class ProducerTable {
     List.copyOf(names.values()).forEach(named -> put(named.skippedTo(named.next())));
   }
 
+  /** After a sealed segment has lost records, no number shows that a record is stored. */
+  public void doubtSealed() {
+    limitRows(0);
+    limitSteps(0);
+    doubtAcknowledged();
+  }
+
   public boolean isEmpty() {
     return names.isEmpty() && segments.isEmpty();
   }
@@ -178,6 +185,14 @@ public final class ProducerTable {
 
   public Saved save() {
     return new Saved(List.copyOf(names.values()), List.copyOf(segments), forgottenThrough);
+  }
+
+  /** What is kept when the topic is deleted. */
+  public Saved outlivingTopic() {
+    return new Saved(
+        names.values().stream().filter(NamedProducer::outlivesTopic).toList(),
+        List.of(),
+        StepFunction.NONE);
   }
 
   public void restore(Saved saved) {

@@ -28,7 +28,7 @@ public final class ProducerExpiry {
       return;
     }
     lastRoundMillis = ownMillis;
-    if (!context.topics().producerTables().stream().allMatch(ProducerTable::isEmpty)) {
+    if (!context.topics().producers().tables().stream().allMatch(ProducerTable::isEmpty)) {
       ClockPoll.run(
           context.loop(),
           context.self(),
@@ -39,7 +39,7 @@ public final class ProducerExpiry {
   }
 
   private void age(MajorityTime now) {
-    if (context.topics().producerTables().stream().anyMatch(table -> table.isDue(now))) {
+    if (context.topics().producers().tables().stream().anyMatch(table -> table.isDue(now))) {
       context.leadership().propose(new TopicCommand.AgeProducers(now), Callback.ignore());
     }
   }

@@ -105,6 +105,7 @@ final class SealedSegmentEditor {
     }
     Segment segment = whole.segment();
     long end = Math.max(segment.start(), copyEnd);
+    topic.producers().doubtSealed();
     topic
         .gaps()
         .add(new Gap(whole.id(), segment.keys(), end, whole.end(), whole.lastTimestampMillis()));

@@ -34,6 +34,10 @@ public sealed interface TopicSnapshotItem {
   @Tag(3)
   record Active(TopicName topic, ActiveRange range) implements TopicSnapshotItem {}
 
+  @Tag(21)
+  record ProducersOfDeleted(TopicName topic, ProducerTable.Saved table)
+      implements TopicSnapshotItem {}
+
   @Tag(20)
   record Producers(TopicName topic, ProducerTable.Saved table) implements TopicSnapshotItem {}
 

@@ -3,7 +3,6 @@ package dev.keel.broker.topic.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.limits.MetadataSettings;
-import dev.keel.broker.topic.producers.ProducerBudget;
 import dev.keel.broker.topic.producers.ProducerTable;
 import dev.keel.common.Bytes;
 import dev.keel.common.Done;
@@ -53,6 +52,7 @@ public final class TopicStateMachine {
   private final PossibleTails tails = new PossibleTails();
   private final TailVerdicts verdicts = new TailVerdicts(this);
   private final SealedSegmentEditor editor = new SealedSegmentEditor(this, replicaTasks);
+  private final VnodeProducers producers = new VnodeProducers(this);
   private long revision;
 
   /**
@@ -74,8 +74,8 @@ public final class TopicStateMachine {
     return all().stream().flatMap(topic -> topic.ranges().stream());
   }
 
-  public List<ProducerTable> producerTables() {
-    return all().stream().map(Topic::producers).toList();
+  public VnodeProducers producers() {
+    return producers;
   }
 
   /** Every sealed segment, for a caller that works through them over several turns. */
@@ -171,16 +171,9 @@ public final class TopicStateMachine {
           find(cancel.topic()).then(topic -> cancelMerge(topic, cancel));
       case TopicCommand.ReplaceFollower replaceFollower -> replaceFollower(replaceFollower);
       case TopicCommand.Claim claim ->
-          find(claim.request().topic(), claim.topic()).then(topic -> claim(topic, claim));
-      case TopicCommand.Mark(var mark) ->
-          find(mark.topic())
-              .then(
-                  topic ->
-                      topic.producers().markStored(mark.name(), mark.incarnation(), mark.below()));
-      case TopicCommand.AgeProducers(var now) -> {
-        producerTables().forEach(table -> table.age(now));
-        yield APPLIED;
-      }
+          find(claim.request().topic(), claim.topic()).then(topic -> producers.claim(topic, claim));
+      case TopicCommand.Mark(var mark) -> producers.mark(mark);
+      case TopicCommand.AgeProducers(var now) -> producers.age(now);
       case TopicCommand.CutSegments cut -> editor.cut(cut);
       case TopicCommand.DateSegments date -> editor.date(date);
       case TopicCommand.Expire expire -> expire(expire);
@@ -238,6 +231,7 @@ public final class TopicStateMachine {
         0,
         0);
     add(topic);
+    producers.created(topic);
     return APPLIED;
   }
 
@@ -253,17 +247,6 @@ public final class TopicStateMachine {
 
   private boolean hasRoomForRanges(int more) {
     return all().stream().mapToInt(topic -> topic.ranges().size()).sum() + more <= MAX_RANGES;
-  }
-
-  private Result<Done> claim(Topic topic, TopicCommand.Claim claim) {
-    ProducerTable table = topic.producers();
-    if (table.named(claim.request().name()) == null
-        && !ProducerBudget.hasRoomForName(table, topic.ranges().size(), producerTables())) {
-      return Result.refused(
-          ErrorCode.CONFLICT,
-          "The topic remembers as many named producers as it can: use one of them, or wait until some have been silent for a day.");
-    }
-    return table.claim(claim.request(), claim.incarnation());
   }
 
   private Result<Done> beginSeal(Topic topic, TopicCommand.BeginSeal begin) {
@@ -302,6 +285,7 @@ public final class TopicStateMachine {
       byName.remove(topic.name());
       byId.remove(topic.id());
       deletions++;
+      producers.deleted(topic);
       verdicts.discardAllOf(topic.id());
       replicaTasks.deleteTopic(topic.id(), topic.disks());
       return APPLIED;
@@ -331,7 +315,7 @@ public final class TopicStateMachine {
       topic.noteLayoutChange(++layoutVersion, plan.successors().size() > ending.size());
     }
     topic.open(plan, finish.placements(), start, notBeforeMillis);
-    ProducerBudget.enforceAfterSeal(topic.producers(), topic.ranges().size(), producerTables());
+    producers.sealed(topic);
     return APPLIED;
   }
 
@@ -461,6 +445,7 @@ public final class TopicStateMachine {
     TopicStateMachine side = new TopicStateMachine(packing);
     side.layoutVersion = layoutVersion;
     side.deletions = deletions;
+    producers.copyTo(side.producers, chosen);
     all().stream().filter(topic -> chosen.test(topic.name())).forEach(side::add);
     tails.all().filter(tail -> side.find(tail.segment().topic()) != null).forEach(side.tails::put);
     for (DiskId replica : replicaTasks.replicasWithTasks()) {
@@ -478,6 +463,7 @@ public final class TopicStateMachine {
   public void save(Consumer<TopicSnapshotItem> out) {
     out.accept(new TopicSnapshotItem.Counters(layoutVersion, deletions));
     byName.values().forEach(topic -> topic.save(out));
+    producers.save(out);
     replicaTasks.save(out);
     tails.all().forEach(tail -> out.accept(new TopicSnapshotItem.Tail(tail)));
   }
@@ -494,6 +480,8 @@ public final class TopicStateMachine {
           requireNonNull(byName.get(active.topic())).put(active.range());
       case TopicSnapshotItem.Producers(TopicName topic, ProducerTable.Saved table) ->
           requireNonNull(byName.get(topic)).producers().restore(table);
+      case TopicSnapshotItem.ProducersOfDeleted(var topic, var table) ->
+          producers.keep(topic, table);
       case TopicSnapshotItem.SealedPage(TopicName topic, Bytes page) ->
           requireNonNull(byName.get(topic)).sealedSegments().restorePage(page);
       case TopicSnapshotItem.RecentlySealed(TopicName topic, Bytes page) ->

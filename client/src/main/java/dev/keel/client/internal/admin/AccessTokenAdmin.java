@@ -29,7 +29,10 @@ public final class AccessTokenAdmin {
   /** Gives the token's secret. It is drawn here, and the request carries only its hash. */
   public CompletableFuture<String> create(
       String name, List<AccessRule> rules, long bytesPerSecond) {
-    AccessPolicy policy = new AccessPolicy(name, rules, bytesPerSecond);
+    return create(new AccessPolicy(name, rules, bytesPerSecond));
+  }
+
+  public CompletableFuture<String> create(AccessPolicy policy) {
     AccessSecret unnumbered = AccessSecret.generate(AccessSecret.BOOTSTRAP_ID, random);
     return askRoot(new ClusterRequest.ListAccessTokens(Long.MAX_VALUE))
         .thenCompose(

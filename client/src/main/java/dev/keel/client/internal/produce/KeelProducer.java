@@ -25,11 +25,11 @@ public final class KeelProducer implements Producer {
       ClientSession session,
       InFlightWindows inFlightWindows,
       ProducerOptions options,
-      SequenceRules rules) {
+      NameTerms terms) {
     this.session = session;
     this.bufferBytes = options.bufferBytes();
     this.recordAccumulator =
-        new RecordAccumulator(session, inFlightWindows, options, rules, bufferedBytes);
+        new RecordAccumulator(session, inFlightWindows, options, terms, bufferedBytes);
   }
 
   @Override

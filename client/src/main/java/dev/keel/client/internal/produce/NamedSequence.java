@@ -8,6 +8,7 @@ import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.SequenceRules;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.TopicRequest.ClaimName;
 import dev.keel.protocol.wire.TopicRequest.MarkStored;
@@ -78,7 +79,7 @@ final class NamedSequence {
   void claim(Duration limit, Callback<Done> done) {
     long first = storedBelow;
     session.call(
-        new ClaimName(topic, rules.topic(), name, first, rules.maySkip()),
+        new ClaimName(topic, name, first, rules),
         limit,
         done.delegateFailure(
             granted -> {

@@ -50,7 +50,7 @@ final class RecordAccumulator implements ClientSession.Resource {
   private final ClientSession session;
   private final InFlightWindows inFlightWindows;
   private final ProducerOptions options;
-  private final SequenceRules rules;
+  private final NameTerms terms;
   private final AtomicLong bufferedBytes;
   private final Map<String, TopicAccumulator> byTopic = new LinkedHashMap<>();
   private final Deque<Flush> flushes = new ArrayDeque<>();
@@ -64,12 +64,12 @@ final class RecordAccumulator implements ClientSession.Resource {
       ClientSession session,
       InFlightWindows inFlightWindows,
       ProducerOptions options,
-      SequenceRules rules,
+      NameTerms terms,
       AtomicLong bufferedBytes) {
     this.inFlightWindows = inFlightWindows;
     this.session = session;
     this.options = options;
-    this.rules = rules;
+    this.terms = terms;
     this.bufferedBytes = bufferedBytes;
     this.expiry = new DeadlineTimer(session.loop(), this::expire);
   }
@@ -172,7 +172,7 @@ final class RecordAccumulator implements ClientSession.Resource {
 
   private TopicAccumulator open(String topic) {
     return new TopicAccumulator(
-        session, inFlightWindows, this, new TopicName(topic), options, rules);
+        session, inFlightWindows, this, new TopicName(topic), options, terms);
   }
 
   private void expire() {

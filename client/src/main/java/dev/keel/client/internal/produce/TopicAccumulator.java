@@ -83,20 +83,19 @@ final class TopicAccumulator {
       RecordAccumulator owner,
       TopicName topic,
       ProducerOptions options,
-      SequenceRules rules) {
+      NameTerms terms) {
     this.inFlightWindows = inFlightWindows;
     this.session = session;
     this.owner = owner;
     this.topic = topic;
     String name = options.name();
-    this.producer =
-        name != null ? ProducerId.named(name) : ProducerId.anonymous(session.loop().random());
+    this.producer = name != null ? terms.idOf(name) : ProducerId.anonymous(session.loop().random());
     this.lastSequence = options.firstSequence(); // On the wire, numbers begin at 1.
     this.named =
         name == null
             ? null
             : new NamedSequence(
-                session, topic, producer, lastSequence + 1, rules, this::claimAgain);
+                session, topic, producer, lastSequence + 1, terms.rules(), this::claimAgain);
   }
 
   void add(PendingRecord record) {

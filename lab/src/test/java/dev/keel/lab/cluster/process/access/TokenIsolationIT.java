@@ -76,6 +76,27 @@ class TokenIsolationIT {
   }
 
   @Test
+  void twoTokensOfOneTopicShareNoProducerNames() throws Exception {
+    String topic = CLUSTER.createTopic("names.common");
+    String publish =
+        "{'producer': 'feed', 'sequence': 0, 'records': [{'key': 'k', 'value': 'http'}]}";
+
+    for (int tokens = 0; tokens < 2; tokens++) {
+      String secret = CLUSTER.issue("produce:topic:" + topic).secret();
+      CLUSTER.as(secret).ok(records("POST", topic), publish);
+      GRPC.ask(secret, KeelGrpc.getProduceMethod(), named(topic, 0, "resend"));
+      GRPC.ask(secret, KeelGrpc.getProduceMethod(), named(topic, 1, "grpc"));
+      try (var kafka = new KafkaTokenCaller(CLUSTER.kafka())) {
+        kafka.authenticate(secret);
+        kafka.ask(produce(topic, 7, 0, "kafka"), 9);
+      }
+    }
+
+    assertThat(CLUSTER.values(topic))
+        .containsExactly("http", "grpc", "kafka", "http", "grpc", "kafka");
+  }
+
+  @Test
   void anothersMemberIdAndCursorNeitherCommitNorRead() {
     String theirs = CLUSTER.createTopic("cursors.theirs");
     String mine = CLUSTER.createTopic("cursors.mine");

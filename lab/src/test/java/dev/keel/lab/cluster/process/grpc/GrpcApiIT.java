@@ -67,6 +67,20 @@ class GrpcApiIT {
   }
 
   @Test
+  void aResendThatQuotesADeletedTopicIsNotStored() throws Exception {
+    Name name = Name.newBuilder().setName("remade").build();
+    first.createTopic("remade");
+    String id = first.admin.describeTopic(name).getId();
+    ProduceRequest request = numbered("remade", 0, 5).toBuilder().setTopicId(id).build();
+    first.produce(request);
+    first.admin.deleteTopic(name);
+    first.createTopic("remade");
+
+    assertThat(failureOf(() -> second.produce(request))).endsWith(" CONFLICT refused");
+    assertThat(first.read("remade", "", 0).getRecordsList()).isEmpty();
+  }
+
+  @Test
   void topicsAreManagedAndDescribed() {
     Topic created =
         first.admin.createTopic(Topic.newBuilder().setName("managed").setMinRanges(2).build());

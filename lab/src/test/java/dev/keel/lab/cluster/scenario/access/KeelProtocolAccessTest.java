@@ -33,6 +33,7 @@ import dev.keel.protocol.search.SearchQuery;
 import dev.keel.protocol.search.SortKey;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.segment.SequenceRules;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.SegmentLocation;
@@ -181,7 +182,9 @@ class KeelProtocolAccessTest {
                     .call(
                         new TopicRequest.Locate(
                             TOPIC, null, StepFunction.ZERO, List.of(segment.id())))),
-        row(new TopicRequest.ClaimName(TOPIC, null, new ProducerId(2), 1, true), topic(PRODUCE)),
+        row(
+            new TopicRequest.ClaimName(TOPIC, new ProducerId(2), 1, SequenceRules.DEFAULT),
+            topic(PRODUCE)),
         row(new TopicRequest.MarkStored(TOPIC, new ProducerId(2), 0, 1), topic(PRODUCE)),
         row(new TopicRequest.Resolve(TOPIC, StartPosition.EARLIEST), topic(CONSUME)),
         row(new TopicRequest.SkipMissing(TOPIC, StepFunction.ZERO), topic(CONSUME)),

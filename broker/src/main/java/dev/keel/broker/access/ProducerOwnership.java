@@ -1,0 +1,36 @@
+package dev.keel.broker.access;
+
+import dev.keel.protocol.wire.DataRequest.Produce;
+import dev.keel.protocol.wire.Request;
+import dev.keel.protocol.wire.TopicRequest.ClaimName;
+import dev.keel.protocol.wire.TopicRequest.Locate;
+import dev.keel.protocol.wire.TopicRequest.MarkStored;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each owner of access tokens its own producer identities. Whoever could send under another's
+ * could have that producer's next records dropped as duplicates.
+ */
+final class ProducerOwnership {
+  private ProducerOwnership() {}
+
+  @SuppressWarnings("unchecked") // Each case gives a request of its own type.
+  static <R> Request<R> apply(@Nullable String owner, Request<R> request) {
+    if (owner == null) {
+      return request;
+    }
+    Request<?> owned =
+        switch (request) {
+          case Produce produce -> produce.from(produce.producer().ownedBy(owner));
+          case Locate(var topic, var id, var from, var suspects, var producer)
+              when producer != null ->
+              new Locate(topic, id, from, suspects, producer.ownedBy(owner));
+          case ClaimName(var topic, var name, long first, var rules) ->
+              new ClaimName(topic, name.ownedBy(owner), first, rules);
+          case MarkStored(var topic, var name, long incarnation, long below) ->
+              new MarkStored(topic, name.ownedBy(owner), incarnation, below);
+          default -> request;
+        };
+    return (Request<R>) owned;
+  }
+}

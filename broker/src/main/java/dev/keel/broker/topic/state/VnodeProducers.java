@@ -1,0 +1,91 @@
+package dev.keel.broker.topic.state;
+
+import dev.keel.broker.clock.MajorityTime;
+import dev.keel.broker.topic.producers.ProducerBudget;
+import dev.keel.broker.topic.producers.ProducerTable;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.TopicRequest.MarkStored;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The part of the state machine that concerns all of a vnode's producer tables together. */
+public final class VnodeProducers {
+  private final TopicStateMachine topics;
+
+  /** The names that outlive their topic, until they expire or a topic of its name is made. */
+  private final Map<TopicName, ProducerTable> ofDeleted = new LinkedHashMap<>();
+
+  VnodeProducers(TopicStateMachine topics) {
+    this.topics = topics;
+  }
+
+  public List<ProducerTable> tables() {
+    return Stream.concat(topics.all().stream().map(Topic::producers), ofDeleted.values().stream())
+        .toList();
+  }
+
+  Result<Done> claim(Topic topic, TopicCommand.Claim claim) {
+    ProducerTable table = topic.producers();
+    if (table.named(claim.request().name()) == null
+        && !ProducerBudget.hasRoomForName(table, topic.ranges().size(), tables())) {
+      return Result.refused(
+          ErrorCode.CONFLICT,
+          "The topic remembers as many named producers as it can: use one of them, or wait until some have been silent for a day.");
+    }
+    return table.claim(claim.request(), claim.incarnation());
+  }
+
+  Result<Done> mark(MarkStored mark) {
+    ProducerTable left = ofDeleted.get(mark.topic());
+    return (left != null ? Result.ok(left) : topics.find(mark.topic()).map(Topic::producers))
+        .then(table -> table.markStored(mark.name(), mark.incarnation(), mark.below()));
+  }
+
+  Result<Done> age(MajorityTime now) {
+    tables().forEach(table -> table.age(now));
+    ofDeleted.values().removeIf(ProducerTable::isEmpty);
+    return Result.ok(Done.DONE);
+  }
+
+  void sealed(Topic topic) {
+    ProducerBudget.enforceAfterSeal(topic.producers(), topic.ranges().size(), tables());
+  }
+
+  void deleted(Topic topic) {
+    keep(topic.name(), topic.producers().outlivingTopic());
+  }
+
+  void created(Topic topic) {
+    ProducerTable left = ofDeleted.remove(topic.name());
+    if (left != null) {
+      topic.producers().restore(left.save());
+    }
+  }
+
+  void keep(TopicName deleted, ProducerTable.Saved saved) {
+    if (!saved.names().isEmpty()) {
+      ofDeleted.computeIfAbsent(deleted, unused -> new ProducerTable()).restore(saved);
+    }
+  }
+
+  void copyTo(VnodeProducers side, Predicate<TopicName> chosen) {
+    ofDeleted.forEach(
+        (name, table) -> {
+          if (chosen.test(name)) {
+            side.keep(name, table.save());
+          }
+        });
+  }
+
+  void save(Consumer<TopicSnapshotItem> out) {
+    ofDeleted.forEach(
+        (name, table) -> out.accept(new TopicSnapshotItem.ProducersOfDeleted(name, table.save())));
+  }
+}
