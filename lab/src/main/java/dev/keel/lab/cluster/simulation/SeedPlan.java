@@ -83,6 +83,7 @@ record SeedPlan(
     List<ClientRole> roles = new ArrayList<>();
     roles.add(new ClientRole.Feeding(Duration.ofSeconds(20)));
     roles.add(new ClientRole.Feeding(random.millis(20, 20_000)));
+    roles.add(new ClientRole.Resuming(random.millis(200, 8_000)));
     roles.add(new ClientRole.Browsing());
     for (int group = 0; group < groups; group++) {
       for (int members = random.scale(1, 3) + (group == 0 ? 1 : 0); members > 0; members--) {

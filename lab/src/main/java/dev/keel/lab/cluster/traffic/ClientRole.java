@@ -13,6 +13,9 @@ public sealed interface ClientRole {
 
   record Posting(ExternalPublisher externalPublisher, boolean named) implements ClientRole {}
 
+  /** Named producers, each of which takes over from one that has finished or timed out. */
+  record Resuming(Duration timeout) implements ClientRole {}
+
   record Billing(int group) implements ClientRole {}
 
   /** Like {@link Billing}, but the library polls and commits, and runs a handler. */

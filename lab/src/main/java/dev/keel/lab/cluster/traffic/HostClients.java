@@ -62,6 +62,10 @@ public final class HostClients {
         serialProducers.add(new SerialProducer(context, clientProcess, externalPublisher, named));
         serialProducers.getLast().run();
       }
+      case ClientRole.Resuming(Duration timeout) ->
+          play(
+              context,
+              new ClientRole.Posting(new NamedPublisher(clientProcess.keel, timeout), true));
       case ClientRole.Billing(int group) ->
           new LibraryMember(context, clientProcess, context.groupContexts.get(group)).join();
       case ClientRole.Subscribing(int group) ->
