@@ -13,7 +13,12 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.Writer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 
 /** Parses a body as JSON, strictly and in bounded memory, whatever its Content-Type says. */
 final class JsonBodyParser {
@@ -40,16 +45,27 @@ final class JsonBodyParser {
   /** An empty body counts as an empty object. */
   static JsonNode parse(Bytes body) {
     try {
+      requireUtf8(body);
       JsonNode tree = READER.readTree(body.array(), body.offset(), body.length());
       return tree.isMissingNode() ? READER.createObjectNode() : tree;
     } catch (StreamConstraintsException e) {
       throw KeelException.refused(
           ErrorCode.TOO_LARGE,
           "The body has too many parts, or nests too deeply: send less at a time.");
+    } catch (CharacterCodingException e) {
+      throw KeelException.refused(
+          ErrorCode.BAD_REQUEST, "The body is not valid JSON: it must be UTF-8.");
     } catch (IOException e) {
       throw KeelException.refused(
           ErrorCode.BAD_REQUEST, "The body is not valid JSON" + where(e) + ".");
     }
+  }
+
+  /** Jackson would take an overlong character for its short form, and so change a record. */
+  private static void requireUtf8(Bytes body) throws IOException {
+    var bytes = new ByteArrayInputStream(body.array(), body.offset(), body.length());
+    new InputStreamReader(bytes, StandardCharsets.UTF_8.newDecoder())
+        .transferTo(Writer.nullWriter());
   }
 
   private static String where(IOException error) {
