@@ -7,6 +7,6 @@
 **Fix:** a connection answers every request that it has begun. An outage no longer closes it: the batches of a failing partition are refused at once, while the listener asks in the background whether it is back.
 No batch is begun while an earlier one is still waiting to begin.
 
-**Test:** `KafkaListenerIT.aBatchThatIsStoredIsAnsweredThoughAnEarlierOneFailed`, and `IdempotentProduceTest.noPartOfABatchIsStoredWhileOneOfItsRangesIsDown` for the refusal at once.
+**Test:** `KafkaListenerIT.aBatchThatIsStoredIsAnsweredThoughAnEarlierOneFailed`, and `IdempotentProduceTest.noPartOfABatchIsStoredTwiceThoughOneOfItsRangesIsDown` for the refusal at once.
 
 **Cost:** none beyond [18](18-partial-batches-stored-again.md).

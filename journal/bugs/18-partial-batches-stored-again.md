@@ -5,9 +5,8 @@
 **Cause:** the listener stored the part of a batch whose ranges were up, and failed the batch. After each timeout the producer numbered the same records afresh.
 
 **Fix:** `WriterCheck` asks the vnode whether all of a batch's keys have a writer before any record is sent, and a batch waits behind one that is overdue.
-The batches that are in flight at the moment when a range fails can still be stored in part. No listener can prevent their second copy: the protocol has no answer for half a batch, and
-nothing in a new epoch says which records are resends. Kafka has the same limit for a batch whose outcome is unknown.
+The batches that are in flight at the moment when a range fails can still be stored in part. That is bug [102](102-batch-in-flight-stored-again.md).
 
-**Test:** `IdempotentProduceTest.noPartOfABatchIsStoredWhileOneOfItsRangesIsDown`.
+**Test:** `IdempotentProduceTest.noPartOfABatchIsStoredTwiceThoughOneOfItsRangesIsDown`.
 
 **Cost:** a look-up before a batch, whose answer is trusted for 100 ms. Batches that take over 20 ms are no longer pipelined. An idempotent Kafka producer needs its topic's vnode.

@@ -6,7 +6,7 @@
 
 **Fix:** gRPC's `ProduceRequest` may quote the topic's id. The Python and Node producers do, and are told *unknown*, as Java's is. Kafka's requests cannot, so a vnode keeps a deleted topic's Kafka names until they expire,
 and hands them to a new topic of that name. The resend is then acknowledged as what it is: a record that was stored before the deletion.
-A Kafka batch that was stored but never reported to the vnode, because the deletion or its listener's death interrupted it, is still new to the next topic. The last seal of a topic is too large to record its producers.
+The topic's last seal adds the batches that were in flight, up to 100,000 pairs of a producer and a range.
 
 **Test:** `IdempotentProduceTest.aBatchThatADeletedTopicStoredIsNotStoredAgainInItsNamesake`, `GrpcApiIT.aResendThatQuotesADeletedTopicIsNotStored`, and a test of each of the two clients.
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.ProducerOptions;
 import dev.keel.client.Start;
+import dev.keel.client.internal.produce.NameTerms;
 import dev.keel.common.Bytes;
 import dev.keel.common.TopicSettings;
 import dev.keel.gateway.http.MemoryBudget;
@@ -14,7 +15,9 @@ import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.segment.SequenceRules;
 import dev.keel.runtime.access.Authenticator;
+import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +33,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One idempotent Kafka producer's batches, on connections to a simulated cluster. */
 class IdempotentProduceTest {
@@ -75,6 +80,20 @@ class IdempotentProduceTest {
   }
 
   @Test
+  void norIsOneWhoseListenerDiedBeforeItCouldReportIt() {
+    cluster.createTopic(TOPIC, TopicSettings.DEFAULT.withMinRanges(4));
+    var terms = new NameTerms(null, new SequenceRules(true, null, true));
+    var listener = cluster.client().producer(ProducerOptions.DEFAULT.named("kafka/7/0", 0), terms);
+    cluster.await(listener.send(TOPIC, "a", "a"));
+    cluster.await(cluster.admin().deleteTopic(TOPIC));
+    cluster.createTopic(TOPIC);
+
+    assertThat(answer(connect(), 0, 0, "a", "b")).isEqualTo(Errors.NONE);
+
+    assertThat(stored()).containsExactly("b");
+  }
+
+  @Test
   void allOfAProducersEpochsTakeOneName() {
     cluster.createTopic(TOPIC);
     for (int first = 1; first < 50_000; first += 1000) {
@@ -91,9 +110,14 @@ class IdempotentProduceTest {
     }
   }
 
-  /** The producer gives up on its first record, and sends the others again in a new epoch. */
-  @Test
-  void noPartOfABatchIsStoredWhileOneOfItsRangesIsDown() {
+  /**
+   * The producer gives up on its first record, and sends the others again in a new epoch. In the
+   * second case the batch comes at the moment of the failure.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 0})
+  @ExpectedToFail(bug = 102, with = "the stored records", cases = 2)
+  void noPartOfABatchIsStoredTwiceThoughOneOfItsRangesIsDown(int millisSinceFailure) {
     List<Segment> ranges =
         cluster.createTopic(TOPIC, TopicSettings.DEFAULT.withMinRanges(16)).ranges();
     String[] keys = ranges.stream().map(range -> keyIn(range.keys())).toArray(String[]::new);
@@ -101,14 +125,14 @@ class IdempotentProduceTest {
     assertThat(answer(connection, 0, 0, keys)).isEqualTo(Errors.NONE);
     List<SimBroker> down = twoThatSpareTheVnode(ranges);
     down.forEach(broker -> broker.machine().kill());
-    cluster.runFor(Duration.ofSeconds(1));
+    cluster.runFor(Duration.ofMillis(millisSinceFailure));
 
     assertThat(answer(connection, 0, keys.length, keys)).isNotEqualTo(Errors.NONE);
     assertThat(send(connection, 0, keys.length, keys)).as("a retry, which must not wait").isDone();
     down.forEach(SimBroker::start);
     cluster.awaitAnswer(() -> send(connection, 1, 0, keys), error -> error == Errors.NONE);
 
-    assertThat(stored()).hasSize(2 * keys.length);
+    assertThat(stored()).as("the stored records").hasSize(2 * keys.length);
   }
 
   private List<SimBroker> twoThatSpareTheVnode(List<Segment> ranges) {

@@ -7,12 +7,14 @@ import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.wire.TopicRequest.ClaimName;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -42,6 +44,9 @@ public final class ProducerTable {
 
   /** Twice as long as an unnamed producer may retry. */
   private static final long SEGMENT_EXPIRY_MILLIS = Duration.ofHours(2).toMillis();
+
+  /** So many rows fit in a Raft entry. */
+  private static final int MAX_UNREPORTED = 100_000;
 
   private static final Failure GAP =
       Failure.refused(
@@ -121,8 +126,7 @@ public final class ProducerTable {
     Map<ProducerId, Long> unnamed = new HashMap<>();
     lastSequences.forEach(
         (producer, last) -> {
-          ProducerId name = namesById.get(producer);
-          NamedProducer named = name == null ? null : names.get(name);
+          NamedProducer named = withId(producer);
           if (named == null) {
             unnamed.put(producer, last);
           } else {
@@ -187,6 +191,29 @@ public final class ProducerTable {
     return new Saved(List.copyOf(names.values()), List.copyOf(segments), forgottenThrough);
   }
 
+  /**
+   * Reduces the last segments of a topic that is being deleted to the numbers that names which
+   * outlive it have not reported. Those are the batches in flight, so they are few.
+   */
+  public List<CopySummary> outlivingTopic(List<CopySummary> ends) {
+    int room = MAX_UNREPORTED;
+    List<CopySummary> reduced = new ArrayList<>();
+    for (CopySummary end : ends) {
+      Map<ProducerId, Long> unreported = new LinkedHashMap<>();
+      for (Map.Entry<ProducerId, Long> row : end.lastSequences().entrySet()) {
+        NamedProducer named = withId(row.getKey());
+        if (named != null
+            && named.outlivesTopic()
+            && row.getValue() >= named.next()
+            && room-- > 0) {
+          unreported.put(row.getKey(), row.getValue());
+        }
+      }
+      reduced.add(new CopySummary(0, 0, 0, unreported));
+    }
+    return reduced;
+  }
+
   /** What is kept when the topic is deleted. */
   public Saved outlivingTopic() {
     return new Saved(
@@ -232,6 +259,11 @@ public final class ProducerTable {
   private static boolean isDue(LongStream dates, long expiryMillis, MajorityTime now) {
     return dates.anyMatch(
         date -> date > now.latestMillis() || now.earliestMillis() - date > expiryMillis);
+  }
+
+  private @Nullable NamedProducer withId(ProducerId id) {
+    ProducerId name = namesById.get(id);
+    return name == null ? null : names.get(name);
   }
 
   private void forgetOldestSegment() {

@@ -15,6 +15,7 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
@@ -223,16 +224,18 @@ public final class SegmentSealer {
         placer.place(
             sealJob.plan.successors().size(), sealJob.ids(), placementsAfterSeals(sealJob.topic));
     finishing.put(sealJob, placements);
-    // Nothing follows a deletion, and the copy summaries of all a topic's ranges may not fit in a
+    List<CopySummary> summaries = ends.stream().map(SegmentEnd::summary).toList();
+    // Little outlives a deletion, and the copy summaries of all a topic's ranges may not fit in a
     // Raft entry.
-    List<SegmentEnd> kept = sealJob.plan.equals(SealPlan.DELETE) ? List.of() : ends;
+    boolean deletes = sealJob.plan.equals(SealPlan.DELETE);
+    List<SegmentEnd> kept = deletes ? List.of() : ends;
     context
         .leadership()
         .propose(
             new TopicCommand.FinishSeal(
                 sealJob.topic.name(),
                 sealJob.ids(),
-                kept.stream().map(SegmentEnd::summary).toList(),
+                deletes ? sealJob.topic.producers().outlivingTopic(summaries) : summaries,
                 sealJob.plan,
                 placements,
                 kept.stream().flatMap(end -> end.tails().stream()).toList(),

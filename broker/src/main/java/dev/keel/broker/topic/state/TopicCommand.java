@@ -45,7 +45,8 @@ public sealed interface TopicCommand {
 
   /**
    * Fixes the segments' ends and creates their successors, one for each placement. The first such
-   * command to commit wins. A deletion has no ends.
+   * command to commit wins. A deletion's ends hold only the numbers of names that outlive the
+   * topic.
    *
    * @param lowestStart the successors begin here, if that is beyond the ends
    */

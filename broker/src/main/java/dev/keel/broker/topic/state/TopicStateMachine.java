@@ -285,7 +285,7 @@ public final class TopicStateMachine {
       byName.remove(topic.name());
       byId.remove(topic.id());
       deletions++;
-      producers.deleted(topic);
+      producers.deleted(topic, finish.ends());
       verdicts.discardAllOf(topic.id());
       replicaTasks.deleteTopic(topic.id(), topic.disks());
       return APPLIED;

@@ -6,6 +6,7 @@ import dev.keel.broker.topic.producers.ProducerTable;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.TopicRequest.MarkStored;
 import java.util.LinkedHashMap;
@@ -58,8 +59,15 @@ public final class VnodeProducers {
     ProducerBudget.enforceAfterSeal(topic.producers(), topic.ranges().size(), tables());
   }
 
-  void deleted(Topic topic) {
+  /** {@code ends} are those of its ranges, in order, or none. */
+  void deleted(Topic topic, List<CopySummary> ends) {
+    List<ActiveRange> ranges = List.copyOf(topic.ranges());
+    for (int i = 0; i < ends.size(); i++) {
+      ActiveRange range = ranges.get(i);
+      topic.producers().addSealed(range.id().number(), range.keys(), ends.get(i).lastSequences());
+    }
     keep(topic.name(), topic.producers().outlivingTopic());
+    sealed(topic);
   }
 
   void created(Topic topic) {
