@@ -50,4 +50,6 @@ at no cost. A broker that has missed rounds pings twelve others, once in 2 s if 
 - The price: after a stall of over a second, a broker in the majority refuses until its next round and one round trip. Its peers have given it up by then anyway.
 - With four brokers or fewer only a lone broker is a minority, and it can commit nothing. So there the proof is waived, and a woken leader's stale requests still meet the fencing itself.
 
+The sample of twelve and the silence have since given way to [a count that is shared](bugs/75-paused-large-minority.md).
+
 A broker in a minority gossips that it limps. If it is only partly cut off, that is what moves its work to brokers that can do it.

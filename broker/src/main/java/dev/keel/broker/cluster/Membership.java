@@ -17,6 +17,7 @@ import dev.keel.broker.liveness.IsolationDetector;
 import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.liveness.MajoritySampler;
 import dev.keel.broker.liveness.MinorityDetector;
+import dev.keel.broker.liveness.RosterCounter;
 import dev.keel.broker.liveness.RosterPeers;
 import dev.keel.broker.liveness.gossip.AntiEntropy;
 import dev.keel.broker.liveness.gossip.GossipBroadcaster;
@@ -44,6 +45,7 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.protocol.wire.ClusterRequest.CountRoster;
 import dev.keel.protocol.wire.ClusterRequest.DecideInit;
 import dev.keel.protocol.wire.ClusterRequest.Exchange;
 import dev.keel.protocol.wire.ClusterRequest.GetWatermarks;
@@ -107,6 +109,7 @@ public final class Membership {
   private final MinorityDetector minorityDetector;
   private final IsolationDetector isolationDetector;
   private final MajorityProof proof;
+  private final RosterCounter rosterCounter;
   private final MajoritySampler sampler;
   private final RunningCopyCheck copyCheck;
   private final RollbackWitness witness;
@@ -157,7 +160,8 @@ public final class Membership {
     minorityDetector = new MinorityDetector(loop, members, rosterPeers, gossipMessenger);
     isolationDetector = new IsolationDetector(rosterPeers, gossipMessenger);
     this.proof = proof;
-    sampler = new MajoritySampler(loop, ROUND, rosterPeers, gossipMessenger, proof);
+    rosterCounter = new RosterCounter(loop, rosterPeers, gossipMessenger);
+    sampler = new MajoritySampler(loop, rosterPeers, rosterCounter, gossipMessenger, calls, proof);
     copyCheck =
         new RunningCopyCheck(loop, members.self().broker(), rosterPeers, gossipMessenger, calls);
     witness = new RollbackWitness(watermarkTracker, mapStore);
@@ -166,7 +170,7 @@ public final class Membership {
             loop, identity, members, rosterPeers, witness, calls, onRollback, onMustStop);
     viewPublisher =
         new ClusterViewPublisher(loop, members, mapStore, minorityDetector, rollbackCheck);
-    prober = new SwimProber(loop, members, gossipMessenger, calls, minorityDetector::noteProbe);
+    prober = new SwimProber(loop, members, gossipMessenger, calls, this::noteProbe);
     antiEntropy =
         new AntiEntropy(loop, members, mapStore, gossipMessenger, addresses.seeds(), onMustStop);
     initializer =
@@ -179,6 +183,7 @@ public final class Membership {
     mapStore.onChange(minorityDetector::rosterChanged);
     mapStore.onChange(() -> checkFeatureLevel(onMustStop));
     minorityDetector.onChange(() -> declare(declared));
+    minorityDetector.onChange(() -> sampler.runRound(minorityDetector.inMinority()));
     rollbackCheck.whenPassed(watermarkTracker::beginPublishing);
     copyCheck.run(identity.map(), Callback.of(passed -> beginToGossip(loop), onMustStop));
   }
@@ -301,6 +306,8 @@ public final class Membership {
       case GetWatermarks getWatermarks ->
           answerWatermarks(getWatermarks, getWatermarks.replyTo(done));
       case ClusterRequest.CheckDisk check -> answerCheck(check, check.replyTo(done));
+      case CountRoster count when !copyCheck.hasPassed() -> done.fail(STARTING);
+      case CountRoster count -> rosterCounter.count(count, count.replyTo(done));
       case Probe probe when !copyCheck.hasPassed() -> done.fail(STARTING);
       case Probe probe -> prober.probeForAnother(probe.target(), probe.replyTo(done));
     }
@@ -321,6 +328,11 @@ public final class Membership {
     }
   }
 
+  private void noteProbe(long sentNanos, boolean reached) {
+    minorityDetector.noteProbe(reached);
+    sampler.noteProbe(sentNanos, reached);
+  }
+
   private void runRound() {
     members.endRound();
     // Until there is a cluster, dead members are kept: one of them may have initialized it.
@@ -330,7 +342,7 @@ public final class Membership {
     prober.probeNext();
     minorityDetector.runRound();
     isolationDetector.runRound();
-    sampler.runRound();
+    sampler.runRound(minorityDetector.inMinority());
     antiEntropy.runRound();
     rollbackCheck.askRemainingPeers();
     // A rolled-back disk must not take its broker id back from its successor.

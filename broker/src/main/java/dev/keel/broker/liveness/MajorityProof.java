@@ -2,6 +2,7 @@ package dev.keel.broker.liveness;
 
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Failure;
+import java.time.Duration;
 import java.util.OptionalLong;
 
 /**
@@ -12,10 +13,13 @@ import java.util.OptionalLong;
  * it.
  */
 public final class MajorityProof {
+  /** The promised time within which a minority refuses. */
+  static final Duration VALID_FOR = Duration.ofSeconds(5);
+
   public static final Failure EXPIRED =
       Failure.refused(
           ErrorCode.UNAVAILABLE,
-          "The broker has stalled, and has not heard from half of the cluster since: try again.");
+          "The broker has not heard from half of the cluster lately: try again.");
 
   /** Empty while no proof is needed. */
   private volatile OptionalLong expiryNanos = OptionalLong.empty();
@@ -30,6 +34,10 @@ public final class MajorityProof {
     if (expiryNanos.isEmpty() || nanos - expiryNanos.getAsLong() > 0) {
       expiryNanos = OptionalLong.of(nanos);
     }
+  }
+
+  boolean isWaived() {
+    return expiryNanos.isEmpty();
   }
 
   void waive() {

@@ -1,113 +1,153 @@
 package dev.keel.broker.liveness;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.broker.liveness.gossip.GossipMessenger;
-import dev.keel.broker.liveness.gossip.GossipNeighbours;
+import dev.keel.broker.liveness.gossip.TimedCalls;
 import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.ClusterId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.wire.ClusterRequest.CountRoster;
 import dev.keel.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 
 /**
- * Keeps the {@link MajorityProof} from expiring. The failure detector needs running time to find a
- * minority, so its silence is proof only while few of its rounds are missed. A broker that has
- * missed rounds pings a sample of the roster instead, and once the proof has expired only such a
- * sample renews it.
+ * Keeps the {@link MajorityProof} from expiring. Only a count of the whole roster establishes it.
+ * Gossip's probes are a sample that carries it forward at no cost, for as long as every one is
+ * answered and gossip misses nobody more.
+ *
+ * <p>A broker of a small cluster counts for itself. In a large one all ask the same few brokers to
+ * count, so that trouble everywhere costs messages in proportion to the brokers, and not their
+ * square.
  */
 public final class MajoritySampler {
-  /** The promised time within which a minority refuses. */
-  private static final long VALID_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long VALID_NANOS = MajorityProof.VALID_FOR.toNanos();
 
-  /** How much of that time the failure detector must have run for. */
-  private static final Duration DETECTION = Duration.ofSeconds(4);
+  /** A cut is ruled out only up to the first of so many answered probes. */
+  private static final int PROBES = 12;
 
-  /** Up to thirteen brokers it is everybody, and so exact. */
-  private static final int SAMPLE_SIZE = 12;
+  /**
+   * A count is asked for with this much of the proof left, if there is doubt, and if there is none.
+   */
+  private static final long LEFT_IN_DOUBT_NANOS = Duration.ofSeconds(3).toNanos();
 
-  private static final long RENEWAL_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final long SAMPLE_GAP_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long LEFT_OTHERWISE_NANOS = Duration.ofMillis(2_200).toNanos();
 
-  /** An answer that waits out another stall still counts, as of when the ping was sent. */
-  private static final Duration PING_TIMEOUT = Duration.ofNanos(VALID_NANOS);
+  private static final Duration BETWEEN_ATTEMPTS = Duration.ofMillis(500);
+  private static final int MOST_BROKERS_TO_COUNT_ALONE = 24;
+
+  /** Attempts go round the first so many brokers that are alive, a few at a time. */
+  private static final int COUNTERS = 12;
+
+  private static final int COUNTERS_PER_ATTEMPT = 3;
 
   private final Loop loop;
   private final RosterPeers rosterPeers;
-  private final GossipMessenger gossipMessenger;
+  private final RosterCounter counter;
+  private final GossipMessenger messenger;
+  private final TimedCalls calls;
   private final MajorityProof proof;
 
-  /** When the latest rounds ran: as many as fit in {@link #DETECTION} when none is missed. */
-  private final Deque<Long> roundNanos;
+  /** When the latest answered probes were sent. */
+  private final Deque<Long> probeNanos = new ArrayDeque<>();
 
-  private long nextSampleNanos;
-  private boolean lastSampleFailed;
+  private boolean inDoubt = true;
+  private long doubtedNanos;
+  private long waivedNanos;
+  private long missing;
+  private long nextAttemptNanos;
+  private int attempts;
 
   public MajoritySampler(
       Loop loop,
-      Duration round,
       RosterPeers rosterPeers,
-      GossipMessenger gossipMessenger,
+      RosterCounter counter,
+      GossipMessenger messenger,
+      TimedCalls calls,
       MajorityProof proof) {
     this.loop = loop;
     this.rosterPeers = rosterPeers;
-    this.gossipMessenger = gossipMessenger;
+    this.counter = counter;
+    this.messenger = messenger;
+    this.calls = calls;
     this.proof = proof;
-    this.nextSampleNanos = loop.nanoTime();
-    // A starting broker answers nothing until a majority has cleared its disk.
-    this.roundNanos =
-        new ArrayDeque<>(Collections.nCopies((int) DETECTION.dividedBy(round), nextSampleNanos));
+    this.doubtedNanos = loop.nanoTime();
+    this.waivedNanos = doubtedNanos;
+    this.nextAttemptNanos = doubtedNanos;
   }
 
-  public void runRound() {
-    long now = loop.nanoTime();
-    roundNanos.removeFirst();
-    roundNanos.addLast(now);
-    if (rosterPeers.othersForHalf() <= 1) {
-      proof.waive(); // Any write is proof enough, since it needs a second replica.
+  public void noteProbe(long sentNanos, boolean reached) {
+    if (!reached) {
+      doubt();
       return;
     }
-    if (!proof.hasExpired(now)) {
-      proof.extendTo(roundNanos.getFirst() + VALID_NANOS);
-    }
-    boolean missedRounds = now - roundNanos.getFirst() > DETECTION.toNanos();
-    if ((missedRounds || proof.hasExpired(now)) && now - nextSampleNanos >= 0) {
-      nextSampleNanos = now + SAMPLE_GAP_NANOS;
-      pingSample(now);
+    probeNanos.addLast(sentNanos);
+    if (probeNanos.size() > PROBES) {
+      probeNanos.removeFirst();
     }
   }
 
-  private void pingSample(long sentNanos) {
-    List<Broker> others = new ArrayList<>(rosterPeers.others());
-    if (lastSampleFailed) {
-      Collections.shuffle(others, loop.random());
-    } else {
-      // The gossip neighbours are a random sample too, and need no dials from a broker in trouble.
-      others.sort(
-          Comparator.comparingLong(
-              peer -> GossipNeighbours.distance(rosterPeers.self(), peer.disk())));
+  /** A broker that knows that it is in a minority asks for nothing, until it has left it. */
+  public void runRound(boolean inMinority) {
+    long now = loop.nanoTime();
+    if (rosterPeers.othersForHalf() <= 1) {
+      proof.waive(); // Any write is proof enough, since it needs a second replica.
+      waivedNanos = now;
+      return;
     }
-    lastSampleFailed = true;
-    int size = Math.min(SAMPLE_SIZE, others.size());
-    int wanted = Math.ceilDiv(size * rosterPeers.othersForHalf(), others.size());
-    List<Broker> answered = new ArrayList<>();
-    for (Broker peer : others.subList(0, size)) {
-      gossipMessenger.ping(
-          peer,
-          PING_TIMEOUT,
-          reached -> {
-            if (reached && answered.add(peer) && answered.size() == wanted) {
-              renew(sentNanos);
-            }
-          });
+    if (proof.isWaived()) {
+      // A starting broker answers nothing until a quorum has cleared its disk.
+      proof.extendTo(waivedNanos + VALID_NANOS);
+    }
+    long missingBefore = missing;
+    missing = rosterPeers.size() - rosterPeers.othersAlive();
+    if (missing > missingBefore || inMinority || proof.hasExpired(now)) {
+      doubt();
+    }
+    if (!inDoubt && probeNanos.size() == PROBES) {
+      proof.extendTo(probeNanos.getFirst() + VALID_NANOS);
+    }
+    if (inMinority) {
+      attempts = 0;
+    } else if (proof.hasExpired(now + (inDoubt ? LEFT_IN_DOUBT_NANOS : LEFT_OTHERWISE_NANOS))
+        && now - nextAttemptNanos >= 0) {
+      nextAttemptNanos = now + messenger.doubleIfSlow(BETWEEN_ATTEMPTS).toNanos();
+      askForCount(now);
     }
   }
 
-  private void renew(long sentNanos) {
-    lastSampleFailed = false;
-    proof.extendTo(sentNanos + VALID_NANOS);
-    nextSampleNanos = sentNanos + RENEWAL_NANOS;
+  private void doubt() {
+    inDoubt = true;
+    doubtedNanos = loop.nanoTime();
+  }
+
+  private void askForCount(long sentNanos) {
+    ClusterId cluster = requireNonNull(rosterPeers.cluster());
+    var request = new CountRoster(cluster, rosterPeers.size());
+    Callback<CountRoster.Counted> done =
+        Callback.of(counted -> renew(sentNanos - counted.ageNanos()), failure -> {});
+    if (rosterPeers.size() <= MOST_BROKERS_TO_COUNT_ALONE) {
+      counter.count(request, done);
+      return;
+    }
+    List<Broker> counters =
+        rosterPeers.others().stream()
+            .sorted(
+                Comparator.comparing((Broker peer) -> !rosterPeers.isAlive(peer))
+                    .thenComparingLong(peer -> peer.disk().value()))
+            .skip(attempts++ * (long) COUNTERS_PER_ATTEMPT % COUNTERS)
+            .limit(COUNTERS_PER_ATTEMPT)
+            .toList();
+    counters.forEach(peer -> calls.call(peer.address(), request, MajorityProof.VALID_FOR, done));
+  }
+
+  private void renew(long countedNanos) {
+    attempts = 0;
+    inDoubt &= countedNanos - doubtedNanos < 0;
+    proof.extendTo(countedNanos + VALID_NANOS);
   }
 }

@@ -7,7 +7,6 @@ import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
-import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.MemberState;
 import java.util.List;
 import java.util.Set;
@@ -39,8 +38,12 @@ public final class RosterPeers {
     return roster().stream().filter(entry -> !isSelf(entry)).map(this::whereabouts).toList();
   }
 
-  DiskId self() {
-    return members.self().broker().disk();
+  int size() {
+    return roster().size();
+  }
+
+  boolean isAlive(Broker peer) {
+    return members.isAlive(peer.disk());
   }
 
   /** How many of the others gossip holds to be alive. */
@@ -115,10 +118,7 @@ public final class RosterPeers {
   }
 
   private Set<BrokerId> aliveNames() {
-    return others().stream()
-        .filter(peer -> members.isAlive(peer.disk()))
-        .map(Broker::id)
-        .collect(Collectors.toSet());
+    return others().stream().filter(this::isAlive).map(Broker::id).collect(Collectors.toSet());
   }
 
   private boolean isSelf(Broker entry) {

@@ -2,9 +2,11 @@ package dev.keel.broker.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.simulator.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 class MajoritySamplerTest {
@@ -67,10 +69,29 @@ class MajoritySamplerTest {
   }
 
   @SeededTest
-  void aBrokerThatWakesInAnExactTieServesPromptly(long seed) {
+  void aBrokerThatWakesInTheHalfThatHasTheRootServesPromptly(long seed) {
     World world = new World(seed);
-    List<MembershipNode> nodes = MembershipCluster.form(world, "b", 12);
-    MembershipNode sleeper = nodes.getFirst();
+    wakeInATie(world, true);
+
+    world.runUntil(() -> !serving.isEmpty(), PROMPTLY);
+  }
+
+  @SeededTest
+  void oneThatWakesInTheOtherHalfNeverServes(long seed) {
+    World world = new World(seed);
+    wakeInATie(world, false);
+
+    world.runFor(DETECTION);
+
+    assertThat(refusing).isNotEmpty();
+    assertThat(serving).isEmpty();
+  }
+
+  private void wakeInATie(World world, boolean withTheRoot) {
+    List<MembershipNode> nodes = new ArrayList<>(MembershipCluster.form(world, "b", 12));
+    List<DiskId> root = nodes.getFirst().view().map().root().disks();
+    nodes.sort(Comparator.comparing(node -> !root.contains(node.disk())));
+    MembershipNode sleeper = withTheRoot ? nodes.getFirst() : nodes.getLast();
     world.partition(
         MembershipCluster.machines(nodes.subList(0, 6)),
         MembershipCluster.machines(nodes.subList(6, 12)));
@@ -79,8 +100,6 @@ class MajoritySamplerTest {
 
     watch(world, sleeper);
     sleeper.machine.resume();
-
-    world.runUntil(() -> !serving.isEmpty(), PROMPTLY);
   }
 
   @SeededTest

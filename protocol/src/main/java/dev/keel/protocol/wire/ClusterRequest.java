@@ -84,6 +84,17 @@ public sealed interface ClusterRequest<R> extends Request<R> {
 
   record Probed(boolean reached) {}
 
+  /**
+   * Asks a broker to show that it reaches a quorum of the roster, which has at least so many
+   * brokers.
+   */
+  @Tag(560)
+  record CountRoster(ClusterId cluster, int brokers)
+      implements ClusterRequest<CountRoster.Counted>, BetweenBrokers {
+    /** The count began this long before the request arrived. */
+    public record Counted(long ageNanos) {}
+  }
+
   /** Asks a peer for the flush watermarks that it has seen of a disk. */
   @Tag(509)
   record GetWatermarks(ClusterId cluster, DiskId disk)

@@ -12,7 +12,6 @@ import dev.keel.runtime.liveness.FailureDetector;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * SWIM's failure detector (Das, Gupta and Motivala, 2002). Each round it pings one broker, taking
@@ -22,21 +21,25 @@ public final class SwimProber {
   private static final Duration PATIENCE = Duration.ofMillis(200);
   private static final int HELPERS = 3;
 
+  /** Hears whether each of this broker's own pings was answered. */
+  public interface Listener {
+    void onProbed(long sentNanos, boolean reached);
+  }
+
   private final Loop loop;
   private final MemberList members;
   private final GossipMessenger gossipMessenger;
   private final TimedCalls calls;
-  private final Consumer<Boolean> onProbed;
+  private final Listener listener;
   private final List<DiskId> unprobed = new ArrayList<>();
 
-  /** {@code onProbed} hears whether each of this broker's own pings was answered. */
   public SwimProber(
       Loop loop,
       MemberList members,
       GossipMessenger gossipMessenger,
       TimedCalls calls,
-      Consumer<Boolean> onProbed) {
-    this.onProbed = onProbed;
+      Listener listener) {
+    this.listener = listener;
     this.loop = loop;
     this.members = members;
     this.gossipMessenger = gossipMessenger;
@@ -65,7 +68,7 @@ public final class SwimProber {
         target.broker(),
         members.doubt().stretch(PATIENCE),
         reached -> {
-          onProbed.accept(reached);
+          listener.onProbed(sentNanos, reached);
           if (!reached) {
             askOthers(target);
           } else if (loop.nanoTime() - sentNanos < PATIENCE.toNanos()) {

@@ -1,0 +1,50 @@
+package dev.keel.broker.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.simulator.World;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** No sample can tell the two sides apart, so only a count of everybody decides in time. */
+class NearlyEvenSplitTest {
+  private static final Duration PROMISED = Duration.ofSeconds(5);
+  private static final Duration STEP = Duration.ofMillis(50);
+
+  @ParameterizedTest(name = "{0} brokers, round trips of up to {1} ms, seed {2}")
+  @CsvSource({"31, 4, 1", "31, 800, 1", "31, 800, 2", "101, 400, 1"})
+  void theSmallerSideStopsWithinFiveSecondsAndTheLargerServes(int brokers, int millis, long seed) {
+    World world = new World(seed);
+    List<MembershipNode> nodes = MembershipCluster.start(world, "b", brokers);
+    world.runFor(MembershipCluster.WHILE);
+    nodes.getFirst().ask(MembershipCluster.INIT);
+    world.runFor(PROMISED);
+    world.setUsualLatency(Duration.ofMillis(millis / 4), Duration.ofMillis(millis / 2));
+    world.runFor(MembershipCluster.WHILE);
+    assertThat(nodes).allMatch(NearlyEvenSplitTest::serves);
+    List<MembershipNode> smaller = nodes.subList(0, brokers / 2);
+    List<MembershipNode> larger = nodes.subList(brokers / 2, brokers);
+
+    world.partition(MembershipCluster.machines(smaller), MembershipCluster.machines(larger));
+    world.runFor(PROMISED);
+
+    Set<MembershipNode> late = new HashSet<>();
+    for (long step = 0; step < MembershipCluster.WHILE.dividedBy(STEP); step++) {
+      smaller.stream().filter(NearlyEvenSplitTest::serves).forEach(late::add);
+      world.runFor(STEP);
+    }
+    assertThat(late.size()).as("brokers of the smaller side that served after 5 s").isZero();
+    world.runUntil(
+        () -> larger.stream().allMatch(NearlyEvenSplitTest::serves), MembershipCluster.WHILE);
+  }
+
+  private static boolean serves(MembershipNode node) {
+    MembershipNode.Running running = node.running();
+    return !node.view().inMinority()
+        && !running.membership().majorityProof().hasExpired(running.loop().nanoTime());
+  }
+}

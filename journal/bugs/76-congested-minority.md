@@ -1,0 +1,13 @@
+# 76. A minority on a congested network took records after 5 s
+
+**Showed:** with round trips of up to 0.8 s, ten brokers of thirty acknowledged records 5.1 s after the cut. So did all 100 of a side of 201, at round trips of up to 0.4 s.
+
+**Cause:** the detector's silence extended the `MajorityProof`, which assumed that it needs under 4 s. Its waits add up to more.
+
+**Fix:** silence proves nothing now. The proof is carried forward to the first of the last twelve probes, and only while none has failed and gossip has missed nobody more. Otherwise it takes [a count](75-paused-large-minority.md).
+So a broker is late only if twelve probes in a row stay on its own side, and no suspicion reaches it in those 2.4 s.
+
+**Test:** `CongestedMinorityTest`, `NearlyEvenSplitTest`.
+
+**Cost:** none when idle. At round trips of up to 0.8 s, gossip's frames double, to about 45 a second for each broker ([results](../results/nearly-even-split.txt)).
+Where round trips pass about 2 s, no count is fresh enough, and a majority refuses too. It was not measured on real brokers at scale.

@@ -1,0 +1,17 @@
+# 83. For its first seconds, a minority that has two replicas takes produces and commits
+
+**Showed:** two brokers of five acknowledged records just after their cut. The brief says that a minority refuses. Nothing diverges or is lost: the other side has one replica, and cannot write those keys.
+
+**Cause:** an acknowledgment needs a majority of the replicas, and a broker learns that it is in a minority of the brokers only afterwards.
+
+**Open:** no timeout can close this. Until a message from outside is overdue, the small side sees just what it would in a whole cluster. To refuse from the first instant, each acknowledgment must wait
+until half of all brokers have been heard from, directly or not, *after its request arrived*. These ways were weighed, and none was built:
+
+- **Each writer asks half of the roster for each group of appends.** At 400 brokers and 200 groups a second, that is 16 million pings a second.
+- **All share one count,** as they do [in doubt](75-paused-large-minority.md). To add only 10 ms, the counting broker would handle 80,000 messages a second. Every produce and commit of the cluster would wait for that one broker, and stop when it fails. Metadata is sharded so that none does.
+- **Wait for all three replicas.** A side can have all three, so the window stays, and every slow follower stalls its writer.
+- **A lease** is what `MajorityProof` is. A shorter one narrows the window, and refuses at every hiccup.
+
+**Test:** `FreshMinorityTest`, expected to fail. Its control refuses at 5 s.
+
+**Cost:** none.
