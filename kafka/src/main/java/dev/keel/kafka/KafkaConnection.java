@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -127,7 +128,7 @@ final class KafkaConnection extends ByteToMessageDecoder {
       drop("a request must be plain text in Kafka's protocol, of at most 16 MiB");
     } else if (length > maxFrameBytes || requestsLeft == 0) {
       drop("it must first authenticate, with SASL PLAIN");
-    } else if (inMinority.getAsBoolean()) {
+    } else if (inMinority.getAsBoolean() && isProduce(input)) {
       drop("this broker is in a minority");
     } else if (input.readableBytes() - Integer.BYTES >= length) {
       endPartialFrame();
@@ -236,6 +237,12 @@ final class KafkaConnection extends ByteToMessageDecoder {
                   MINORITY_CHECK_MILLIS,
                   TimeUnit.MILLISECONDS);
     }
+  }
+
+  /** A minority serves the other requests, so that its metadata can send the producer elsewhere. */
+  private static boolean isProduce(ByteBuf input) {
+    return input.readableBytes() >= Integer.BYTES + Short.BYTES
+        && input.getShort(input.readerIndex() + Integer.BYTES) == ApiKeys.PRODUCE.id;
   }
 
   /** Earlier requests still get their responses, so that their records are not sent again. */

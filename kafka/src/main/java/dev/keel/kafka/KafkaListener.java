@@ -48,7 +48,7 @@ public final class KafkaListener {
     this.authenticator = authenticator;
     this.client = client;
     this.inMinority = inMinority;
-    this.metadata = new MetadataResponder(settings, client.admin());
+    this.metadata = new MetadataResponder(settings, client.admin(), inMinority);
   }
 
   /**

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
@@ -18,8 +20,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataRequest;
 
 /**
- * Shows every partition as led by node 0, and always gives this listener's own address for that
- * node. The seeds are listed as nodes that lead nothing.
+ * Shows every partition as led by node 0, and gives this listener's own address for that node,
+ * unless its broker is cut off. The seeds are listed as nodes that lead nothing.
  *
  * <p>A client has one connection to a node at a time. So it reaches another listener only after it
  * has given up the last connection, and then resends from its first unacknowledged batch. If the
@@ -32,11 +34,13 @@ final class MetadataResponder {
 
   private final KafkaListenerSettings settings;
   private final Admin admin;
+  private final BooleanSupplier inMinority;
 
   /** Saves a ReadIndex round for each topic in each producer's periodic refresh. */
   private final Set<String> knownTopics = ConcurrentHashMap.newKeySet();
 
-  MetadataResponder(KafkaListenerSettings settings, Admin admin) {
+  MetadataResponder(KafkaListenerSettings settings, Admin admin, BooleanSupplier inMinority) {
+    this.inMinority = inMinority;
     this.settings = settings;
     this.admin = admin;
   }
@@ -113,16 +117,26 @@ final class MetadataResponder {
 
   private MetadataResponseData response(List<MetadataResponseTopic> topics) {
     MetadataResponseData response = new MetadataResponseData().setControllerId(LEADER);
-    response.brokers().add(node(LEADER, settings.advertised()));
+    Address leader = leader();
+    response.brokers().add(node(LEADER, leader));
     // librdkafka gives a known address any new id that comes with it. So no address is listed
     // twice, and every listener uses the same ids.
     for (Address seed : settings.seeds()) {
-      if (!seed.equals(settings.advertised())) {
+      if (!seed.equals(leader)) {
         response.brokers().add(node(LEADER + response.brokers().size(), seed));
       }
     }
     response.topics().addAll(topics);
     return response;
+  }
+
+  /** librdkafka dials node 0 again and again, and seldom asks another node meanwhile. */
+  private Address leader() {
+    List<Address> others =
+        settings.seeds().stream().filter(seed -> !seed.equals(settings.advertised())).toList();
+    return inMinority.getAsBoolean() && !others.isEmpty()
+        ? others.get(ThreadLocalRandom.current().nextInt(others.size()))
+        : settings.advertised();
   }
 
   private static MetadataResponseBroker node(int id, Address address) {

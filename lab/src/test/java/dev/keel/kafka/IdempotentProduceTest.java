@@ -154,7 +154,7 @@ class IdempotentProduceTest {
         new ConnectionContext(
             cluster.client(), Runnable::run, () -> cluster.world().now().toNanos()),
         ClusterMap.DEFAULT_MAX_RECORD_BYTES,
-        new MetadataResponder(settings, cluster.client().admin()),
+        new MetadataResponder(settings, cluster.client().admin(), () -> false),
         new MemoryBudget(1 << 20));
   }
 

@@ -54,7 +54,8 @@ public final class KafkaFuzzer implements Fuzzer {
     var metadata =
         new MetadataResponder(
             new KafkaListenerSettings(LISTENER, LISTENER, List.of(LISTENER), Map.of("wide", 4)),
-            client.admin());
+            client.admin(),
+            () -> false);
     var budget = new MemoryBudget(128 << 20);
     var produces =
         new ProduceResponder(

@@ -12,13 +12,16 @@ class CutOffListenerIT {
 
   /** An answer could only be that of a timeout, 8 s later. */
   @Test
-  void aProducerThatWaitsForABrokerWhichIsCutOffIsDisconnected() throws IOException {
+  void aProducerThatWaitsForABrokerWhichIsCutOffIsSentElsewhere() throws IOException {
     String topic = cluster.createTopic("arrivals");
     try (RawKafkaClient client = new RawKafkaClient(cluster.listener(0))) {
       cluster.brokers().pause(1);
       cluster.brokers().pause(2);
 
       assertThat(client.produce(topic, batch(7, 0, "a-docked")).isClosedByListener()).isTrue();
+      try (RawKafkaClient again = new RawKafkaClient(cluster.listener(0))) {
+        assertThat(again.askForLeader()).isIn(cluster.listener(1), cluster.listener(2));
+      }
     } finally {
       cluster.brokers().resume(1);
       cluster.brokers().resume(2);

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -21,6 +22,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 
@@ -62,6 +64,19 @@ final class RawKafkaClient implements AutoCloseable {
         RequestUtils.serialize(header.data(), header.headerVersion(), request, VERSION);
     return write(
         ByteBuffer.allocate(4 + bytes.remaining()).putInt(bytes.remaining()).put(bytes).array());
+  }
+
+  /** The {@code HOST:PORT} of the node that leads every partition. */
+  String askForLeader() throws IOException {
+    var header = new RequestHeader(ApiKeys.METADATA, VERSION, "raw", 1);
+    ByteBuffer bytes =
+        RequestUtils.serialize(
+            header.data(), header.headerVersion(), new MetadataRequestData(), VERSION);
+    write(ByteBuffer.allocate(4 + bytes.remaining()).putInt(bytes.remaining()).put(bytes).array());
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    ByteBuffer frame = ByteBuffer.wrap(input.readNBytes(input.readInt()));
+    var leader = ((MetadataResponse) AbstractResponse.parseResponse(frame, header)).controller();
+    return leader.host() + ":" + leader.port();
   }
 
   RawKafkaClient write(byte[] bytes) throws IOException {
