@@ -60,6 +60,7 @@ final class KeyedDispatcher {
   private final Owner owner;
   private final Map<Key, KeyQueue> queues = new HashMap<>();
   private final Deque<KeyQueue> ready = new ArrayDeque<>();
+  private final KeyBacklog backlog = new KeyBacklog();
   private int idleHandlers;
   private boolean holding;
 
@@ -76,10 +77,15 @@ final class KeyedDispatcher {
     this.owner = owner;
   }
 
+  int room() {
+    return backlog.room();
+  }
+
   void add(List<ReadRecord> records, OpenDelivery delivery) {
     for (ReadRecord record : records) {
       KeyQueue queue = queues.computeIfAbsent(new Key(record.topic(), record.key()), KeyQueue::new);
       queue.tasks.add(new Task(record, delivery));
+      backlog.grewTo(queue.tasks.size());
       if (queue.tasks.size() == 1) {
         ready.add(queue);
       }
@@ -122,10 +128,12 @@ final class KeyedDispatcher {
 
   private void attempt(KeyQueue queue) {
     idleHandlers--;
+    long beganNanos = continuations.loop().nanoTime();
     continuations.after(
         handler.begin(queue.tasks.getFirst().record()),
         done -> {
           idleHandlers++;
+          backlog.attemptTook(continuations.loop().nanoTime() - beganNanos);
           handled(queue);
         },
         thrown -> {
@@ -187,6 +195,7 @@ final class KeyedDispatcher {
 
   private void removeFirst(KeyQueue queue) {
     Task task = queue.tasks.removeFirst();
+    backlog.shrankTo(queue.tasks.size());
     queue.failures = 0;
     if (queue.tasks.isEmpty()) {
       queues.remove(queue.key);

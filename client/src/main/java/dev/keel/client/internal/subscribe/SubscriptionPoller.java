@@ -94,14 +94,15 @@ final class SubscriptionPoller implements KeyedDispatcher.Owner {
 
   private void proceed() {
     commits.advance();
+    int room = Math.min(window.room(), dispatcher.room());
     if (state == State.DRAINING && window.isEmpty()) {
       leave();
     } else if (state == State.RUNNING
         && !polling
-        && window.room() > 0
+        && room > 0
         && commits.oldestAge().compareTo(MAX_UNCOMMITTED_AGE) < 0) {
       polling = true;
-      continuations.after(member.poll(window.room(), POLL_WAIT), this::polled, this::pollFailed);
+      continuations.after(member.poll(room, POLL_WAIT), this::polled, this::pollFailed);
     }
   }
 
