@@ -145,12 +145,17 @@ public final class GroupStateMachine {
   private Result<Group> findToCommit(GroupCommand.CommitCursor commit, Term term) {
     Group group = byName.get(commit.group());
     if (group == null || group.member(commit.member()) instanceof Result.Failed) {
-      return Result.failed(coverageOf(commit.group(), commit.cursor()).unknownMember());
+      return Result.failed(coverageOf(commit).unknownMember());
     }
     Failure stale = commit.token().refusalIfStale(new FencingToken(term, group.generation()));
-    return stale == null
-        ? Result.ok(group)
-        : Result.failed(coverageOf(commit.group(), commit.cursor()).staleToken(stale));
+    return stale == null ? Result.ok(group) : Result.failed(coverageOf(commit).staleToken(stale));
+  }
+
+  /** A release with no positions leaves nothing by which to tell whether a copy took effect. */
+  private Coverage coverageOf(GroupCommand.CommitCursor commit) {
+    return commit.release() && commit.cursor().positions().isEmpty()
+        ? Coverage.UNCERTAIN
+        : coverageOf(commit.group(), commit.cursor());
   }
 
   /** A record of a member that has gone is dropped, so that its request gets the real answer. */

@@ -23,6 +23,7 @@ import dev.keel.protocol.wire.GroupRequest.ReportLag;
 import dev.keel.protocol.wire.Notice;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +41,10 @@ final class ConsumerMembership implements ClientSession.Resource, PollDispatcher
   private final Heartbeats heartbeats;
   private final PollDispatcher dispatcher;
   private final List<Callback<Done>> awaitingLeave = new ArrayList<>();
+
+  /** The ended sessions whose members may still be in the group. */
+  private final Map<MemberId, MemberSession> leaving = new HashMap<>();
+
   private final long maxPollIntervalNanos;
   private Join join;
   private @Nullable MemberSession memberSession;
@@ -72,6 +77,7 @@ final class ConsumerMembership implements ClientSession.Resource, PollDispatcher
         result -> {
           joiningOrLeaving = false;
           if (result instanceof Result.Ok<Assignment>(var assignment)) {
+            dispatcher.clear(); // An earlier attempt may have left its failure.
             memberSession =
                 new MemberSession(
                     session,
@@ -144,8 +150,11 @@ final class ConsumerMembership implements ClientSession.Resource, PollDispatcher
   }
 
   void commit(DecodedCursor cursor, Callback<Done> done) {
+    MemberSession ended = cursor.issuer() == null ? null : leaving.get(cursor.issuer().member());
     if (closed) {
       done.fail(ClientSession.CLOSED);
+    } else if (ended != null) {
+      ended.commits().failAfterLeaving(cursor, done);
     } else if (memberSession == null) {
       MemberCommits.failAsUnknownMember(session, join.group(), cursor, done);
     } else {
@@ -258,12 +267,25 @@ final class ConsumerMembership implements ClientSession.Resource, PollDispatcher
   }
 
   private void dropSession() {
-    requireNonNull(memberSession).leave(Callback.ignore());
+    leave(requireNonNull(memberSession));
     memberSession = null;
     restarted = true;
     dispatcher.clear();
     dispatcher.interrupt();
     join = new Join(join.group(), session.loop().random().nextLong(), join.topics(), join.start());
+  }
+
+  private void leave(MemberSession ended) {
+    MemberId member = ended.memberRef().member();
+    leaving.put(member, ended);
+    ended.leave(
+        Callback.of(
+            left -> leaving.remove(member),
+            failure -> {
+              if (!closed && failure.isTransient()) {
+                session.loop().schedule(BACKOFF, () -> leave(ended));
+              }
+            }));
   }
 
   private void rejoin() {

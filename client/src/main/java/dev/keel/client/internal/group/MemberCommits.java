@@ -111,6 +111,17 @@ final class MemberCommits {
     checkCoverage(session, group, cursor, coverage -> done.fail(coverage.unknownMember()));
   }
 
+  /**
+   * For a session that this client has ended. An earlier copy of the commit may take effect until
+   * the coordinator has removed the member, so only then can it be refused.
+   */
+  void failAfterLeaving(DecodedCursor cursor, Callback<Done> done) {
+    memberSession.leave(
+        Callback.of(
+            left -> failAsUnknownMember(session, memberRef.group(), cursor, done),
+            unanswered -> done.fail(Coverage.UNCERTAIN.unknownMember())));
+  }
+
   /** Releases the revoked keys, unless their records must be committed first. */
   void releaseIfDue() {
     if (!assignmentSync.isStopped()
@@ -159,7 +170,7 @@ final class MemberCommits {
       DecodedCursor cursor, long deadlineNanos, Outcome soFar, Callback<Done> done) {
     if (assignmentSync.isStopped()) {
       if (soFar == Outcome.REFUSED) {
-        failAsUnknownMember(session, memberRef.group(), cursor, done);
+        failAfterLeaving(cursor, done);
       } else {
         done.fail(Coverage.UNCERTAIN.unknownMember());
       }

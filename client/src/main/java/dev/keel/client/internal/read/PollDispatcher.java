@@ -69,6 +69,8 @@ public final class PollDispatcher {
   private Map<TopicId, StepFunction> positionsAtPoll = Map.of();
   private @Nullable Failure pendingFailure;
   private long recordsBeforeFailure;
+  private boolean failureMayBeOutdated;
+  private boolean recheckingFailure;
   private @Nullable Timer lingerTimer;
   private boolean lingerOver;
   private boolean onceCaughtUp;
@@ -147,6 +149,7 @@ public final class PollDispatcher {
       done.refuse(ErrorCode.CONFLICT, "Wait for one poll to complete before making the next.");
     } else {
       positionsAtPoll = onceCaughtUp ? Map.of() : positions();
+      failureMayBeOutdated = pendingFailure != null && !fetchBuffer.fetchers().isEmpty();
       poll = new PendingPoll(max, loop.nanoTime(), wait, done);
       pollCheck.request();
     }
@@ -239,7 +242,7 @@ public final class PollDispatcher {
 
   private void tryCompletePoll() {
     onceCaughtUp = onceCaughtUp || fetchBuffer.isCaughtUp();
-    if (poll == null) {
+    if (poll == null || recheckingFailure) {
       return;
     }
     long now = loop.nanoTime();
@@ -247,10 +250,7 @@ public final class PollDispatcher {
     lingerOver |= onceCaughtUp || fetchBuffer.records() >= poll.max() || pendingFailure != null;
     boolean hasRecords = fetchBuffer.records() > 0 && owner.mayHandOut();
     if (pendingFailure != null && (recordsBeforeFailure <= 0 || !hasRecords)) {
-      Failure failure = pendingFailure;
-      pendingFailure = null;
-      resume();
-      answer(poll, Result.failed(failure));
+      fail(poll, pendingFailure);
     } else if ((lingerOver && hasRecords)
         || interrupted
         || (poll.hasWaited(now) && onceCaughtUp)
@@ -261,6 +261,35 @@ public final class PollDispatcher {
     } else {
       deadlineTimer.fireBy(poll.nextDeadlineNanos(now));
     }
+  }
+
+  /** Since before this poll, a missing topic may have been made again, or expired keys released. */
+  private void fail(PendingPoll waiting, Failure failure) {
+    pendingFailure = null;
+    if (!failureMayBeOutdated || !canPass(failure)) {
+      resume();
+      answer(waiting, Result.failed(failure));
+      return;
+    }
+    recheckingFailure = true;
+    Gather.<TopicFetcher, Done>all(
+        fetchBuffer.fetchers(),
+        TopicFetcher::recheck,
+        result -> {
+          recheckingFailure = false;
+          failureMayBeOutdated = false;
+          if (result instanceof Result.Failed<List<Done>>(var fresh) && canPass(fresh)) {
+            pendingFailure = fresh;
+            recordsBeforeFailure = 0;
+          } else {
+            resume();
+          }
+          pollCheck.request();
+        });
+  }
+
+  private static boolean canPass(Failure failure) {
+    return failure.code() == ErrorCode.NO_SUCH_TOPIC || failure.code() == ErrorCode.CURSOR_EXPIRED;
   }
 
   /** A long history of other keys moves the cursor and brings no record, which is no failure. */

@@ -1,6 +1,7 @@
 package dev.keel.client.internal.read;
 
 import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeySet;
@@ -13,6 +14,7 @@ import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.TopicRequest.Locate;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +32,7 @@ final class TopicFetcher {
   private static final int MIN_WINDOW_BYTES = 16 << 10;
   private static final int INITIAL_WINDOW_BYTES = 1 << 20;
   private static final int MAX_WINDOW_BYTES = 4 << 20;
+  private static final Duration RECHECK_TIMEOUT = Duration.ofSeconds(2);
 
   private final ClientSession session;
   private final RecordStreams streams;
@@ -108,6 +111,18 @@ final class TopicFetcher {
       }
     }
     locateSoon();
+  }
+
+  /** Finds out whether what has halted it still holds. */
+  void recheck(Callback<Done> done) {
+    if (halted && !unlocated.isEmpty()) {
+      session.call(
+          new Locate(topic, id, unlocated, List.of()),
+          RECHECK_TIMEOUT,
+          done.delegateFailure(found -> done.ok(Done.DONE)));
+    } else {
+      done.ok(Done.DONE);
+    }
   }
 
   void close() {
