@@ -8,4 +8,4 @@
 
 **Test:** `OfflineRangeAfterExclusionTest`, `DownFollowerTest` and `UnreadTopicTest`.
 
-**Cost:** While a follower is down, each batch of its segments is confirmed at the gate again. At 400 brokers with a zone down, that [trebled the connections](../failure-detector.md#what-was-still-slow) and saturated the machines; it was not measured again. A topic that loses its last member costs a revocation and a Raft entry. The snapshots of ranges and groups change, and a request is gone.
+**Cost:** While a follower is down, each batch of its segments is confirmed at the gate again. At 400 brokers with a zone down, that [trebled the connections](../failure-detector.md#what-was-still-slow) and saturated the machines; it was not measured again. A topic that loses its last member costs a revocation and a Raft entry, for which the leave waits up to 100 ms. The snapshots of ranges and groups change, and a request is gone.

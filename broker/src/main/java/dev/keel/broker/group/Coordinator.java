@@ -70,6 +70,7 @@ public final class Coordinator {
   private final RebalanceBatcher rebalances;
   private final TopicLayoutTracker layoutTracker;
   private final PermitRevocations revocations;
+  private final UnreadTopicRevoker unreadTopics;
   private final CommitProposer commitProposer;
   private final JoinQuota joinQuota;
   private final MemberLimits memberLimits;
@@ -100,7 +101,7 @@ public final class Coordinator {
     this.layoutTracker = new TopicLayoutTracker(router, groups, rebalances);
     RevocationBatcher revocationBatcher = new RevocationBatcher(loop, router);
     this.revocations = new PermitRevocations(leadership, revocationBatcher, groups);
-    var unreadTopics = new UnreadTopicRevoker(groups, revocationBatcher, rebalances);
+    this.unreadTopics = new UnreadTopicRevoker(loop, groups, revocationBatcher, rebalances);
     this.commitProposer = new CommitProposer(loop, term, groups, proposer, revocations, rebalances);
     this.joinQuota = new JoinQuota(groups, isFullForMetadata);
     this.memberLimits = new MemberLimits(groups, sessionTimeouts);
@@ -323,7 +324,9 @@ public final class Coordinator {
 
   private void leave(Leave request, Callback<Done> done) {
     var removal = new GroupChange.Remove(request.member());
-    done.<Member>delegateFailure(member -> rebalances.add(request.group(), removal, done))
+    Callback<Done> removed =
+        done.delegateFailure(gone -> unreadTopics.afterLeave(request.group(), () -> done.ok(gone)));
+    done.<Member>delegateFailure(member -> rebalances.add(request.group(), removal, removed))
         .complete(
             groups.findAsMember(request.group()).then(group -> group.member(request.member())));
   }

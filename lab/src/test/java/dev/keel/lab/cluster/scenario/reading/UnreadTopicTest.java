@@ -18,7 +18,6 @@ class UnreadTopicTest extends PermitFixture {
     old = streamWithPermit();
     cluster.await(calls.leave(holder));
     cluster.await(calls.leave(idler));
-    cluster.runFor(Duration.ofSeconds(6));
   }
 
   @Test
