@@ -10,6 +10,8 @@ import dev.keel.lab.cluster.scenario.fixture.OpenStream;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.lab.cluster.scenario.fixture.ResponseWatcher;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.GroupName;
@@ -86,7 +88,15 @@ abstract class PermitFixture {
 
   private boolean isLedFromElsewhere(String name) {
     Segment first = cluster.createTopic(name).ranges().getFirst();
-    return !keepersOf(first).contains(cluster.leaderFor(name)) && outlivesTwoOf(first, name);
+    return !keepersOf(first).contains(cluster.leaderFor(name))
+        && outlivesTwoOf(first, name)
+        && sparesTheRoot(first);
+  }
+
+  /** Without the root's majority, nobody would declare the segment's replicas lost. */
+  private boolean sparesTheRoot(Segment kept) {
+    List<DiskId> root = cluster.await(cluster.admin().view()).map().replicasOf(VnodeId.ROOT);
+    return 2 * kept.placement().replicas().stream().filter(root::contains).count() < root.size();
   }
 
   private boolean isCoordinatedFromElsewhere(String name) {
