@@ -60,7 +60,7 @@ class HttpGroupsIT {
     Map<String, Object> bareRelease = new HashMap<>(Map.of("release", true));
     bareRelease.put("cursor", null);
     assertThat(second.with("commit", bareRelease).problem())
-        .isEqualTo("409 STALE_GENERATION refused");
+        .isEqualTo("409 STALE_GENERATION unknown");
     assertThat(first.heartbeat().get("revoking").asBoolean()).isFalse();
     second.heartbeat();
     httpScript.publish(topic, 100, 200);
