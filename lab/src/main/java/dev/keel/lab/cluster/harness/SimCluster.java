@@ -150,6 +150,15 @@ public final class SimCluster {
     return broker;
   }
 
+  /** Makes the first of these a seed, unless one is already, as an operator would have to. */
+  public void keepASeedAmong(List<SimBroker> running) {
+    List<Address> addresses =
+        running.stream().map(broker -> SimBroker.addressOf(broker.toString())).toList();
+    if (addresses.stream().noneMatch(seeds::contains)) {
+      seeds.add(addresses.getFirst());
+    }
+  }
+
   public boolean isNewcomer(SimBroker broker) {
     return brokers.indexOf(broker) >= founders;
   }

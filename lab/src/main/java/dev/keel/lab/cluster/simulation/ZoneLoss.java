@@ -74,6 +74,7 @@ final class ZoneLoss {
 
     cluster.awaitStatus(status -> status.isServing() && status.root() != null);
     cluster.publish(TOPIC, "a2");
+    cluster.keepASeedAmong(brokers.stream().filter(broker -> !lost.contains(broker)).toList());
     lost.forEach(broker -> cluster.addBroker(zone));
     awaitWhole();
     List<String> values = cluster.readValues(TOPIC, Start.EARLIEST);
