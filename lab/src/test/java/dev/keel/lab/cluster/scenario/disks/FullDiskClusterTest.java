@@ -175,7 +175,10 @@ class FullDiskClusterTest {
     followers.forEach(FullDiskClusterTest::fillToTheLastByte);
     cluster.runFor(Duration.ofSeconds(2));
 
+    // The writer learns of the full disks from one record, which the seal then saves.
+    assertThat(fill(cluster, "bulk")).isEqualTo(1);
     assertThat(fill(cluster, "bulk")).isZero();
+    assertThat(cluster.readValues("bulk", Start.EARLIEST)).containsExactly("a1", VALUE);
     assertThat(cluster.describe("bulk").sealedSegments()).isLessThan(3);
 
     followers.getFirst().machine().drive().removeLimit();
