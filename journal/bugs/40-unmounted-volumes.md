@@ -6,6 +6,6 @@
 
 **Fix:** An empty disk does not get an id while a Raft group or a copyset of the old disk has no majority up (`DiskReplacement`). The root knows no segment, so the copysets stand for the ranges. Nothing is balanced while any Raft group lacks a majority. The status names a broker that runs on another directory than its own.
 
-**Test:** `UnmountedVolumesTest`.
+**Test:** `UnmountedVolumesTest`, and `ReplicaPlannerTest.nothingIsBalancedWhileAGroupLacksAMajority`.
 
 **Cost:** A wiped broker waits while a partner is down, until that one returns or is dropped. Two lost disks that shared data are replaced under other ids. `Register` has two more fields.

@@ -118,6 +118,17 @@ class ReplicaPlannerTest {
   }
 
   @Test
+  void nothingIsBalancedWhileAGroupLacksAMajority() {
+    PlannerFixture fixture = new PlannerFixture(12, 64);
+    fixture.down.addAll(fixture.map.ring().vnodes().getFirst().replicas().subList(0, 2));
+    fixture.add();
+
+    assertThat(fixture.plan()).isEmpty();
+    fixture.down.clear();
+    assertThat(fixture.plan()).isNotEmpty();
+  }
+
+  @Test
   void leadershipsArePassedOnOneAtATime() {
     PlannerFixture fixture = new PlannerFixture(3, 64);
     Map<VnodeId, ReplicaSet> replicaSets = fixture.map.replicaSets();
