@@ -16,6 +16,7 @@ import dev.keel.protocol.access.AccessList;
 import dev.keel.protocol.access.AccessToken;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
@@ -27,6 +28,7 @@ import dev.keel.runtime.Loop;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,7 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
   private final AccessListStore accessList;
   private final Deferred tokenPublication;
   private RootState state;
+  private Predicate<DiskId> isDispensable = disk -> false;
   private @Nullable Leadership<RootCommand, ClusterMap> leadership;
 
   ClusterMapWriter(
@@ -78,6 +81,11 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
   @Override
   public void resign() {
     leadership = null;
+    isDispensable = disk -> false;
+  }
+
+  void findDispensableDisksWith(Predicate<DiskId> test) {
+    isDispensable = test;
   }
 
   @Override
@@ -114,7 +122,8 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
                   ? RootState.idTaken(holder)
                   : sameDisk
                       ? null
-                      : DiskReplacement.refusalOf(request, holder, map, members::isUp);
+                      : DiskReplacement.refusalOf(
+                          request, holder, map, members::isUp, isDispensable);
           if (refusal != null) {
             done.fail(refusal);
           } else {

@@ -9,8 +9,8 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.wire.ClusterRequest;
+import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,11 @@ final class DiskReplacement {
 
   /** Why the id must stay with its {@code holder} for now, or null. */
   static @Nullable Failure refusalOf(
-      ClusterRequest.Register request, Broker holder, ClusterMap map, Predicate<DiskId> isUp) {
+      ClusterRequest.Register request,
+      Broker holder,
+      ClusterMap map,
+      Predicate<DiskId> isUp,
+      Predicate<DiskId> isDispensable) {
     DiskId old = holder.disk();
     if (isUp.test(old)) {
       return RootState.idTaken(holder);
@@ -36,7 +40,7 @@ final class DiskReplacement {
           "Broker %s is on the roster at %s. Its id passes to another address once it is lost (--lost-after), or removed."
               .formatted(holder.id(), holder.address()));
     }
-    if (request.empty() && isNeededForAMajority(old, map, isUp)) {
+    if (request.empty() && isNeededForAMajority(old, map, isUp, isDispensable)) {
       return Failure.refused(
           ErrorCode.CONFLICT,
           "This data directory is empty, and some data may have no majority without the old disk of broker %s. Start it with that disk. If that is gone, start the other brokers that are down, or choose another id."
@@ -45,12 +49,23 @@ final class DiskReplacement {
     return null;
   }
 
-  /** The root knows no segment, so the copysets stand for the ranges that are placed on them. */
-  private static boolean isNeededForAMajority(DiskId old, ClusterMap map, Predicate<DiskId> isUp) {
-    return Stream.concat(
-            map.replicaSets().values().stream().map(ReplicaSet::disks),
-            map.copysets().containing(old).stream())
-        .filter(replicas -> replicas.contains(old))
-        .anyMatch(replicas -> 2 * replicas.stream().filter(isUp).count() <= replicas.size());
+  /**
+   * The root knows no segment, so the copysets stand for the ranges that are placed on them, until
+   * the absent disks are lost and the vnodes can say whether any range is offline.
+   */
+  private static boolean isNeededForAMajority(
+      DiskId old, ClusterMap map, Predicate<DiskId> isUp, Predicate<DiskId> isDispensable) {
+    return map.replicaSets().values().stream()
+            .map(ReplicaSet::disks)
+            .anyMatch(replicas -> replicas.contains(old) && lacksMajority(replicas, isUp))
+        || map.copysets().containing(old).stream()
+            .anyMatch(
+                copyset ->
+                    lacksMajority(copyset, isUp)
+                        && !copyset.stream().allMatch(isUp.or(isDispensable)));
+  }
+
+  private static boolean lacksMajority(List<DiskId> replicas, Predicate<DiskId> isUp) {
+    return 2 * replicas.stream().filter(isUp).count() <= replicas.size();
   }
 }

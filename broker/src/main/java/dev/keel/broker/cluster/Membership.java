@@ -68,6 +68,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -235,6 +236,11 @@ public final class Membership {
   /** Goes with {@link #newRootState}. It spreads the root's leader itself. */
   public RoleListener<RootCommand, ClusterMap> rootListener() {
     return mapWriter;
+  }
+
+  /** For this term as the root's leader: whether no range is offline without a lost disk. */
+  public void findDispensableDisksWith(Predicate<DiskId> isDispensable) {
+    mapWriter.findDispensableDisksWith(isDispensable);
   }
 
   /** Proposes the map of the next epoch, if this broker leads the root. */

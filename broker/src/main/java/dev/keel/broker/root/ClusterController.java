@@ -42,6 +42,7 @@ final class ClusterController {
     this.lostBrokers = new LostBrokerDetector(lostAfter.dividedBy(ROUND));
     this.poller = new VnodeLeaderPoller(router);
     this.splits = new VnodeSplitPlanner(loop, router, membership::compareMapsWith);
+    membership.findDispensableDisksWith(disk -> poller.isDispensable(disk, view().map()));
     this.timers =
         List.of(
             loop.every(ROUND, this::runRound),

@@ -40,6 +40,11 @@ final class VnodeLeaderPoller {
   private Unneeded unneeded = new Unneeded(0, List.of());
   private boolean inspecting;
 
+  /** The lost disks without which every vnode has reported that no range is offline. */
+  private final Set<DiskId> dispensable = new HashSet<>();
+
+  private boolean askedIfDispensable;
+
   VnodeLeaderPoller(VnodeRouter router) {
     this.router = router;
   }
@@ -69,16 +74,23 @@ final class VnodeLeaderPoller {
             .filter(disk -> mayBeDropped(disk, map) && !kept.contains(disk))
             .toList();
 
-    if (idle.isEmpty() || inspecting) {
+    if ((idle.isEmpty() && !askedIfDispensable) || inspecting) {
       return;
     }
     inspecting = true;
+    askedIfDispensable = false;
     Gather.<Vnode, VnodeStatus>all(
         map.ring().vnodes(),
         (vnode, done) -> router.call(new VnodeRequest.Inspect(vnode.id()), REQUEST_TIMEOUT, done),
         result -> {
           inspecting = false;
           if (result instanceof Result.Ok<List<VnodeStatus>>(var vnodes)) {
+            dispensable.clear();
+            if (vnodes.stream()
+                .allMatch(
+                    vnode -> vnode.epoch() >= map.epoch() && vnode.offlineTopics().isEmpty())) {
+              dispensable.addAll(map.lost());
+            }
             unneeded =
                 new Unneeded(
                     map.epoch(),
@@ -87,8 +99,16 @@ final class VnodeLeaderPoller {
         });
   }
 
+  /** Whether a disk is lost, and no range is offline for that. If unsure, the next poll asks. */
+  boolean isDispensable(DiskId disk, ClusterMap map) {
+
+    askedIfDispensable |= map.isLost(disk) && !dispensable.contains(disk);
+    return dispensable.contains(disk);
+  }
+
   /** The map without the moves that have ended, and without the lost brokers that nothing needs. */
   ClusterMap applyTo(ClusterMap map) {
+    dispensable.removeIf(disk -> !map.isLost(disk));
     Map<VnodeId, ReplicaSet> ended = new HashMap<>();
     map.replicaSets()
         .forEach(
