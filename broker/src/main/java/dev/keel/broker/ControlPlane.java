@@ -76,6 +76,7 @@ final class ControlPlane implements RpcHandler {
   private final VnodeHost vnodes;
   private final FairQueue topicRequests;
   private final FairQueue groupRequests;
+  private final FairQueue heartbeats;
   private final RpcServer server;
   private @Nullable ClusterView view;
 
@@ -134,6 +135,7 @@ final class ControlPlane implements RpcHandler {
             metrics.state());
     this.topicRequests = new FairQueue(loop, MAX_REQUESTS_PER_TURN, RequestWaits.CONTROL_QUEUE);
     this.groupRequests = new FairQueue(loop, MAX_REQUESTS_PER_TURN, RequestWaits.CONTROL_QUEUE);
+    this.heartbeats = new FairQueue(loop, 2L * Heartbeat.MAX_BEATS, RequestWaits.CONTROL_QUEUE);
     this.server =
         new RpcServer(loop, self, watermarks, brokersOnly ? new BrokersOnlyHandler(this) : this);
     membership.onChange(peerLog::update);
@@ -190,7 +192,7 @@ final class ControlPlane implements RpcHandler {
   /**
    * Passes clients' vnode requests through fair queues, so that Raft, other brokers and heartbeats
    * never wait behind a burst of them. Topics and groups have separate queues, so that look-ups,
-   * which delay records, never wait behind commits.
+   * which delay records, never wait behind commits. Heartbeats have a third.
    *
    * @param reply carries later notices back to the client
    */
@@ -205,6 +207,8 @@ final class ControlPlane implements RpcHandler {
           Math.ceilDiv(ranges, RANGES_PER_REQUEST),
           timed,
           () -> handle(request, reply, timed));
+    } else if (request instanceof Heartbeat heartbeat) {
+      heartbeats.submit(caller, heartbeat.beats().size(), done, () -> handle(request, reply, done));
     } else {
       handle(request, reply, done);
     }

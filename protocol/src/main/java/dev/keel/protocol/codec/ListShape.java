@@ -41,7 +41,7 @@ record ListShape(Shape element) implements Shape {
   private @Nullable Object next(WireInput in) {
     while (in.hasMore()) {
       if (in.nextField() == ELEMENT) {
-        in.chargeHeap(WireInput.ELEMENT_HEAP_BYTES);
+        in.chargeElement();
         return element.read(in);
       }
       in.skip();

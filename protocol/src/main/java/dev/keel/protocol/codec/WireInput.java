@@ -7,10 +7,12 @@ public final class WireInput {
   /**
    * About what an element of a list takes once it is decoded, though it may be sent as two bytes.
    */
-  static final int ELEMENT_HEAP_BYTES = 64;
+  private static final int ELEMENT_HEAP_BYTES = 64;
 
-  /** For the lists in one message of a client, which would otherwise take seconds to decode. */
-  public static final long MAX_CLIENT_HEAP_BYTES = 16 << 20;
+  /** In all the lists of one message of a client. A loop does some work for each. */
+  public static final int MAX_CLIENT_ELEMENTS = 1 << 15;
+
+  private static final long MAX_CLIENT_HEAP_BYTES = 16 << 20;
 
   private final byte[] array;
   private int position;
@@ -19,6 +21,7 @@ public final class WireInput {
   private int type;
   private final long maxHeapBytes;
   private long heapBytes;
+  private long elementsLeft = Long.MAX_VALUE;
 
   public WireInput(Bytes bytes) {
     this(bytes, Long.MAX_VALUE);
@@ -34,7 +37,9 @@ public final class WireInput {
 
   /** What is decoded from these bytes takes bounded memory, however long it is kept. */
   public static WireInput fromClient(Bytes bytes) {
-    return new WireInput(bytes, MAX_CLIENT_HEAP_BYTES);
+    WireInput input = new WireInput(bytes, MAX_CLIENT_HEAP_BYTES);
+    input.elementsLeft = MAX_CLIENT_ELEMENTS;
+    return input;
   }
 
   /** About how much the lists and arrays that were decoded take. */
@@ -42,9 +47,19 @@ public final class WireInput {
     return heapBytes;
   }
 
+  /** Whether decoding has failed for that reason. */
+  public boolean hasTooManyElements() {
+    return heapBytes > maxHeapBytes || elementsLeft < 0;
+  }
+
+  void chargeElement() {
+    elementsLeft--;
+    chargeHeap(ELEMENT_HEAP_BYTES);
+  }
+
   void chargeHeap(long bytes) {
     heapBytes += bytes;
-    if (heapBytes > maxHeapBytes) {
+    if (hasTooManyElements()) {
       throw new MalformedException("A message has too many elements.");
     }
   }

@@ -45,9 +45,7 @@ public record KeySet(StepFunction membership) {
 
   /** What {@code steps} says of these keys, and nothing of any other. */
   public StepFunction select(StepFunction steps) {
-    return steps.combine(
-        membership,
-        (value, present) -> present == StepFunction.ABSENT ? StepFunction.ABSENT : value);
+    return steps.where(membership);
   }
 
   /** Has {@code value} over these keys, and is absent elsewhere. */

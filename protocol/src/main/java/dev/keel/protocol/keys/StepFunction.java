@@ -61,8 +61,7 @@ public record StepFunction(long[] starts, long[] values) {
   }
 
   public long at(long hash) {
-    int found = Arrays.binarySearch(starts, hash);
-    return values[found >= 0 ? found : -found - 2];
+    return values[stepAt(hash)];
   }
 
   /** The steps that are not absent, in order. */
@@ -130,6 +129,25 @@ public record StepFunction(long[] starts, long[] values) {
     return combine(NONE, (value, unused) -> value == ABSENT ? ABSENT : change.applyAsLong(value));
   }
 
+  /**
+   * This function where {@code mask} is present. It passes over the other steps by searching, so
+   * cutting a long cursor into its ranges does not take the whole cursor's time for each.
+   */
+  StepFunction where(StepFunction mask) {
+    if (mask.size() == 1) {
+      return mask.isEmpty() ? NONE : size() == 1 ? flatAt(values[0]) : this;
+    }
+    Builder result = new Builder();
+    for (int part = 0; part < mask.size(); part++) {
+      long to = mask.values[part] == ABSENT ? 0 : mask.endOf(part);
+      long from = mask.starts[part];
+      for (int step = stepAt(from); from < to; from = endOf(step++)) {
+        result.add(from, Math.min(endOf(step), to), values[step]);
+      }
+    }
+    return result.build();
+  }
+
   /** Applies {@code operator} at every key, absent values included. */
   public StepFunction combine(StepFunction other, LongBinaryOperator operator) {
     if (size() == 1 && other.size() == 1) {
@@ -154,6 +172,11 @@ public record StepFunction(long[] starts, long[] values) {
    */
   private StepFunction flatAt(long value) {
     return value > 0 && value == values[0] ? this : flat(value);
+  }
+
+  private int stepAt(long hash) {
+    int found = Arrays.binarySearch(starts, hash);
+    return found >= 0 ? found : -found - 2;
   }
 
   private long endOf(int step) {

@@ -9,6 +9,7 @@ import dev.keel.protocol.cluster.RootStatus;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.codec.Codec;
+import dev.keel.protocol.codec.WireInput;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.result.Callback;
@@ -72,6 +73,9 @@ public sealed interface Request<R>
   /** Keeps alive all of a client's members that it takes this broker to coordinate. */
   @Tag(5)
   record Heartbeat(List<Beat> beats) implements Request<Heartbeat.Behind> {
+    /** A client with more sends several. */
+    public static final int MAX_BEATS = WireInput.MAX_CLIENT_ELEMENTS / 4;
+
     /** {@code fetching} says that the application has polled since the last heartbeat. */
     public record Beat(MemberRef memberRef, Generation generation, boolean fetching) {
       public Beat(MemberRef memberRef, Generation generation) {

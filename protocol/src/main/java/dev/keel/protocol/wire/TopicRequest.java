@@ -112,6 +112,14 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
       List<SegmentId> suspects,
       @Nullable ProducerId producer)
       implements TopicRequest<Locate.Locations> {
+    /** Suspects are only hints, and each is sought among the topic's ranges. */
+    public Locate {
+      suspects =
+          suspects.size() <= TopicSettings.MAX_RANGES
+              ? suspects
+              : List.copyOf(suspects.subList(0, TopicSettings.MAX_RANGES));
+    }
+
     /** A reader's look-up. */
     public Locate(
         TopicName topic, @Nullable TopicId id, StepFunction from, List<SegmentId> suspects) {

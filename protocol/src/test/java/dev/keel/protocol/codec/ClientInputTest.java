@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keel.common.Bytes;
 import dev.keel.common.KeelException;
+import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.SegmentId;
@@ -14,8 +15,10 @@ import dev.keel.protocol.topic.SegmentSignature;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
+import dev.keel.protocol.wire.TopicRequest;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +43,19 @@ class ClientInputTest {
     var decoded = (Notice.Subscribe) Frame.CODEC.decode(new WireInput(Bytes.wrap(padded), 1 << 20));
 
     assertThat(requireNonNull(decoded.signature()).hmac().array().length).isEqualTo(32);
+  }
+
+  @Test
+  void aLookUpHasNoMoreSuspectsThanATopicHasRanges() {
+    List<SegmentId> suspects =
+        LongStream.range(0, 250_000)
+            .mapToObj(number -> new SegmentId(new TopicId(1), number))
+            .toList();
+
+    var locate =
+        new TopicRequest.Locate(new TopicName("arrivals"), null, StepFunction.ZERO, suspects);
+
+    assertThat(locate.suspects().size()).isEqualTo(TopicSettings.MAX_RANGES);
   }
 
   @Test

@@ -55,6 +55,16 @@ class StepFunctionTest {
   }
 
   @Property
+  void selectingKeepsTheValuesOfTheSetsKeysAndNoOthers(
+      @ForAll("cells") long[] values, @ForAll("cells") long[] marks) {
+    assertThat(new KeySet(steps(marks)).select(steps(values)))
+        .isEqualTo(
+            steps(values)
+                .combine(
+                    steps(marks), (value, mark) -> mark == StepFunction.ABSENT ? mark : value));
+  }
+
+  @Property
   void raisingNeverMakesAKeyPresent(@ForAll("cells") long[] cells) {
     assertThat(new KeySet(steps(cells).raisedTo(9))).isEqualTo(new KeySet(steps(cells)));
   }

@@ -129,7 +129,7 @@ public final class ServerConnection implements Connection.Handler {
       refuseUnread(bytes, UNKNOWN_REQUEST);
       return;
     } catch (MalformedException e) {
-      if (input.heapBytes() > WireInput.MAX_CLIENT_HEAP_BYTES && CallHeader.of(bytes).isPresent()) {
+      if (input.hasTooManyElements() && CallHeader.of(bytes).isPresent()) {
         refuseUnread(bytes, TOO_MANY_ELEMENTS);
       } else {
         reject("a malformed frame");

@@ -10,12 +10,16 @@ import dev.keel.protocol.wire.TopicRequest;
 public final class FanOut {
   private FanOut() {}
 
-  /** About how many ranges the request looks at. It takes no time for each. */
+  /**
+   * About how many ranges the request looks at. A step of a cursor, or a suspect, counts as one.
+   */
   public static int rangesOf(TopicRequest<?> request, Topic topic) {
     int all = topic.ranges().size();
     return switch (request) {
-      case TopicRequest.Locate locate -> shareOf(all, locate.from());
+      case TopicRequest.Locate locate ->
+          Math.max(shareOf(all, locate.from()), locate.suspects().size());
       case TopicRequest.CheckAcknowledged check -> shareOf(all, check.positions());
+      case TopicRequest.MeasureLag measure -> Math.max(all, measure.from().size());
       case TopicRequest.DescribeTopic describe -> all;
       default -> callsWriters(request) ? all : 1;
     };
@@ -35,10 +39,8 @@ public final class FanOut {
   }
 
   private static int shareOf(int ranges, StepFunction positions) {
-    if (positions.size() >= ranges) {
-      return ranges;
-    }
-    long byWidth = (long) Math.ceil(ranges * new KeySet(positions).share());
-    return Math.clamp(byWidth, positions.size(), ranges);
+    return positions.size() >= ranges
+        ? positions.size()
+        : Math.max(positions.size(), (int) Math.ceil(ranges * new KeySet(positions).share()));
   }
 }

@@ -151,6 +151,12 @@ public final class Heartbeats implements ConnectionPool.Listener {
   }
 
   private void send(DiskId coordinator, List<Heartbeat.Beat> beats) {
+    for (int from = 0; from < beats.size(); from += Heartbeat.MAX_BEATS) {
+      sendOne(coordinator, beats.subList(from, Math.min(from + Heartbeat.MAX_BEATS, beats.size())));
+    }
+  }
+
+  private void sendOne(DiskId coordinator, List<Heartbeat.Beat> beats) {
     long sentNanos = session.loop().nanoTime();
     session
         .connections()

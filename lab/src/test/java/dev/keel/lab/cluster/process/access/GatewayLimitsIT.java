@@ -108,7 +108,7 @@ class GatewayLimitsIT {
     Map<TopicId, StepFunction> positions =
         new LinkedHashMap<>(DecodedCursor.parse(cursor).positions());
     positions.replaceAll((id, end) -> StepFunction.ZERO);
-    LongStream.range(0, 40_000).forEach(id -> positions.put(new TopicId(id), StepFunction.ZERO));
+    LongStream.range(0, 32_000).forEach(id -> positions.put(new TopicId(id), StepFunction.ZERO));
     ReadRequest request =
         ReadRequest.newBuilder()
             .setTopic(topic)
@@ -118,7 +118,7 @@ class GatewayLimitsIT {
     try (GrpcTokenCaller grpc = new GrpcTokenCaller(CLUSTER.grpc())) {
       assertThatThrownBy(
               () -> {
-                for (int open = 0; open < 64; open++) {
+                for (int open = 0; open < 128; open++) {
                   grpc.open(secret, KeelGrpc.getReadMethod(), request).read();
                 }
               })

@@ -100,6 +100,16 @@ class FrameLimitTest {
     assertThat(failure.outcome()).isEqualTo(Outcome.REFUSED);
   }
 
+  @Test
+  void aRequestOfMoreElementsThanALoopShouldTakeInOneTurn() {
+    VnodeId vnode = new VnodeId(1);
+
+    Failure failure =
+        failureOf(new Request.FindLeader(vnode, Term.NONE, Collections.nCopies(40_000, vnode)));
+
+    assertThat(failure.code()).isEqualTo(ErrorCode.TOO_LARGE);
+  }
+
   /** Sends a request with a small one right behind it, which must be answered. */
   private Failure failureOf(Request<?> request) {
     List<Failure> failures = new ArrayList<>();
