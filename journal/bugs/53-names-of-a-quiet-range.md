@@ -8,4 +8,4 @@
 
 **Test:** `NamesOfAQuietRangeTest`.
 
-**Cost:** as for 31. Ranges are no longer rolled to expire producers.
+**Cost:** as for 31. A range is now rolled once, and not hourly for a day, to forget producers that have gone.

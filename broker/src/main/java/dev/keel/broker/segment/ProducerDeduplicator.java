@@ -12,10 +12,13 @@ import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.wire.DataRequest.Produce;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Makes a segment's appends idempotent: by their sequence numbers, it accepts each record of a
@@ -40,6 +43,11 @@ final class ProducerDeduplicator {
   /** Keeps the segment's copy summary small enough to be sealed, however long the roll takes. */
   private static final int MAX_PRODUCERS = 2 * ROLL_AT_PRODUCERS;
 
+  /** A segment may remember so many producers that have gone, without being rolled for them. */
+  private static final int MAX_IDLE_PRODUCERS = 64;
+
+  private static final long IDLE_MILLIS = Duration.ofHours(1).toMillis();
+
   /** Keeps the arithmetic on sequence numbers from overflowing. */
   private static final long MAX_SEQUENCE = Long.MAX_VALUE - 1;
 
@@ -52,14 +60,28 @@ final class ProducerDeduplicator {
   /** The highest {@link NameClaim#floor} under which each name's records were accepted, if any. */
   private final Map<ProducerId, Long> floors = new HashMap<>();
 
+  /** The producers that have sent since {@link #recentSinceMillis}. */
+  private final Set<ProducerId> recent = new HashSet<>();
+
+  private long recentSinceMillis;
+  private boolean hasManyIdle;
+
   ProducerDeduplicator(KeyRange keys, int maxRecordBytes) {
     this.keys = keys;
     this.maxRecordBytes = maxRecordBytes;
   }
 
-  /** Whether the segment should be rolled, before new producers have to be refused. */
-  boolean needsRoll() {
-    return accepted.size() >= ROLL_AT_PRODUCERS;
+  /**
+   * Whether the segment should be rolled: before new producers have to be refused, or so that its
+   * replicas can forget those that have gone.
+   */
+  boolean needsRoll(long nowMillis) {
+    if (Math.abs(nowMillis - recentSinceMillis) >= IDLE_MILLIS) {
+      hasManyIdle = accepted.size() - recent.size() > MAX_IDLE_PRODUCERS;
+      recent.clear();
+      recentSinceMillis = nowMillis;
+    }
+    return hasManyIdle || accepted.size() >= ROLL_AT_PRODUCERS;
   }
 
   /** Accepts or refuses the whole request. The caller must store the new records. */
@@ -79,6 +101,7 @@ final class ProducerDeduplicator {
         return Result.failed(NameClaim.NUMBER_PASSED);
       }
       accepted.put(producer, Math.max(last, request.sequences()[hashes.length - 1]));
+      recent.add(producer);
       if (request.claim() != null && request.claim().floor() > 1) {
         floors.merge(producer, request.claim().floor(), Math::max);
       }

@@ -310,7 +310,7 @@ final class SegmentWriter implements SegmentTail {
         bytes >= settings.rollAtBytes()
             || end - segment.start() >= Segment.MAX_RECORDS / 2
             || (bytes > 0 && lastTimestampMillis - firstTimestampMillis >= settings.rollAtMillis())
-            || deduplicator.needsRoll();
+            || deduplicator.needsRoll(context.loop().wallMillis());
     if (due && !rollRequested) {
       rollRequested = true;
       context

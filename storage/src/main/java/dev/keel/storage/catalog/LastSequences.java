@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class LastSequences {
   /**
    * Up to this many producers there is no index, which would take four times the memory of the
-   * pairs. A quiet copy may have the 64 producers that its range remembers after they have gone.
+   * pairs. A quiet copy may have the 64 producers that it remembers after they have gone.
    */
   private static final int MAX_LINEAR_SEARCH = 96;
 

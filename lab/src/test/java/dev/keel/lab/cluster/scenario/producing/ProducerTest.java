@@ -57,6 +57,20 @@ class ProducerTest {
   }
 
   @Test
+  void aRecordWhoseAcknowledgmentIsLostJustBeforeItsWriterRestartsIsStoredOnce() {
+    var producer = underWay(ProducerOptions.DEFAULT);
+    deafen();
+    var sent = producer.send("arrivals", "a", "a1");
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.writerOf("arrivals").restart();
+    cluster.publish("arrivals", "a2");
+    cluster.world().heal();
+
+    assertThat(cluster.await(sent).id()).isEmpty();
+    assertThat(stored()).containsExactly("a0", "a1", "a2");
+  }
+
+  @Test
   void aReceiptHasTheIdThatReadersGetUnlessItsRecordWasADuplicate() {
     cluster.await(feed.keel().producer(NAMED).send("arrivals", "a", "a1"));
     var successor = feed.keel().producer(NAMED);

@@ -11,7 +11,13 @@ import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.SegmentLocation;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.TopicRequest.Locate;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -153,8 +159,18 @@ class SealingTest {
     cluster.await(probe.produce(segment, 0, 1, "a1"));
     writer.restart();
     cluster.publish("arrivals", "a2");
-    cluster.await(probe.produce(cluster.describe("arrivals").ranges().getFirst(), 0, 1, "a1"));
+    var lookUp =
+        new Locate(
+            new TopicName("arrivals"),
+            null,
+            KeySet.ALL.at(SegmentLocation.TAIL),
+            List.of(),
+            new ProducerId(1));
+    var successor = cluster.await(probe.send(cluster.leaderFor("arrivals"), lookUp));
 
+    assertThat(successor.history().lastSequence())
+        .as("what is not to be sent again")
+        .isEqualTo(StepFunction.flat(1));
     assertThat(early.code()).isEqualTo(ErrorCode.OUT_OF_ORDER);
     assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsExactly("a0", "a1", "a2");
   }

@@ -28,7 +28,7 @@ class QuietTopicTest {
   }
 
   @Test
-  void aRangeIsRolledOnlyUntilTheProducersThatHaveGoneExpire() {
+  void aRangeIsRolledOnceToForgetTheProducersThatHaveGone() {
     cluster.createTopic("arrivals");
     for (int i = 0; i < 100; i++) {
       cluster.publish("arrivals", "from a producer that is then closed");
@@ -36,7 +36,7 @@ class QuietTopicTest {
 
     publishEvery(Duration.ofMinutes(61), 100);
 
-    assertThat(cluster.describe("arrivals").sealedSegments()).isBetween(24, 27);
+    assertThat(cluster.describe("arrivals").sealedSegments()).isEqualTo(1);
   }
 
   /** The brokers' clocks jump together, in place of the wait. */
