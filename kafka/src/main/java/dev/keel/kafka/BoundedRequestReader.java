@@ -1,8 +1,14 @@
 package dev.keel.kafka;
 
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.ProduceRequest;
 
 /**
  * Reads a request, and gives up after a number of fields. Kafka's message classes make an object of
@@ -12,6 +18,8 @@ final class BoundedRequestReader extends ByteBufferAccessor {
   private static final int MAX_FIELDS = 1 << 16;
   private static final int HEAP_BYTES_PER_FIELD = 256;
 
+  private final Map<String, String> namesByAlias = new HashMap<>();
+  private boolean aliasing;
   private int fields;
 
   BoundedRequestReader(ByteBuffer frame) {
@@ -21,6 +29,29 @@ final class BoundedRequestReader extends ByteBufferAccessor {
   /** About how much heap the request and its response take, beyond the frame. */
   long heapBytes() {
     return (long) fields * HEAP_BYTES_PER_FIELD;
+  }
+
+  /** Reads the request that follows the header. See {@link TopicAliases}. */
+  AbstractRequest parse(ApiKeys key, short version) {
+    aliasing = key == ApiKeys.PRODUCE;
+    AbstractRequest request = AbstractRequest.parseRequest(key, version, this).request;
+    if (request instanceof ProduceRequest produce) {
+      ProduceRequestData data = produce.data();
+      data.setTransactionalId(namesByAlias.get(data.transactionalId()));
+      data.topicData().forEach(topic -> topic.setName(namesByAlias.get(topic.name())));
+    }
+    return request;
+  }
+
+  @Override
+  public String readString(int length) {
+    String text = super.readString(length);
+    if (!aliasing) {
+      return text;
+    }
+    String alias = TopicAliases.of(namesByAlias.size());
+    namesByAlias.put(alias, text);
+    return alias;
   }
 
   @Override

@@ -77,7 +77,7 @@ final class KafkaRequestDispatcher {
       return CompletableFuture.completedFuture(
           Optional.of(serialize(key, (short) 0, correlationId, versions)));
     }
-    AbstractRequest request = AbstractRequest.parseRequest(key, version, reader).request;
+    AbstractRequest request = reader.parse(key, version);
     if (!exchange.reserve(frame.capacity() + reader.heapBytes())) {
       throw MemoryBudget.EXHAUSTED.toException();
     }

@@ -126,7 +126,8 @@ final class MetadataResponder {
         response.brokers().add(node(LEADER + response.brokers().size(), seed));
       }
     }
-    response.topics().addAll(topics);
+    TopicAliases.fill(
+        response.topics(), topics, MetadataResponseTopic::name, MetadataResponseTopic::setName);
     return response;
   }
 

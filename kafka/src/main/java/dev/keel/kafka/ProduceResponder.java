@@ -88,9 +88,10 @@ final class ProduceResponder {
     ProduceResponseData response = new ProduceResponseData();
     BatchDecoder decoder = new BatchDecoder(maxRecordBytes);
     List<CompletableFuture<?>> batches = new ArrayList<>();
+    List<TopicProduceResponse> topics = new ArrayList<>();
     for (TopicProduceData topic : request.topicData()) {
       TopicProduceResponse topicResponse = new TopicProduceResponse().setName(topic.name());
-      response.responses().add(topicResponse);
+      topics.add(topicResponse);
       for (PartitionProduceData partition : topic.partitionData()) {
         // Keel has no offsets. Without a log start, UNKNOWN_PRODUCER_ID would only be retried.
         var result =
@@ -112,6 +113,8 @@ final class ProduceResponder {
         }
       }
     }
+    TopicAliases.fill(
+        response.responses(), topics, TopicProduceResponse::name, TopicProduceResponse::setName);
     return CompletableFuture.allOf(batches.toArray(CompletableFuture<?>[]::new))
         .thenApply(done -> response);
   }

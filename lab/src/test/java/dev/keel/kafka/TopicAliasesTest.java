@@ -1,0 +1,48 @@
+package dev.keel.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Each case takes milliseconds, and without aliases over ten minutes. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class TopicAliasesTest {
+  private static final int TOPICS = 32_000;
+
+  @Test
+  void aProduceRequestWhoseTopicsHaveOneHashCodeIsRead() {
+    ByteBuffer frame = ByteBuffer.allocate(1 << 20);
+    frame.putShort((short) -1).putShort((short) 1).putInt(1_000).putInt(TOPICS);
+    for (int i = 0; i < TOPICS; i++) {
+      frame.putShort((short) 1).put((byte) 'a').putInt(0);
+    }
+
+    var request =
+        (ProduceRequest) new BoundedRequestReader(frame.flip()).parse(ApiKeys.PRODUCE, (short) 7);
+
+    assertThat(request.data().topicData().stream().map(topic -> topic.name()).toList())
+        .isEqualTo(Collections.nCopies(TOPICS, "a"));
+  }
+
+  @Test
+  void aResponseIsFilledWithSuchTopics() {
+    var response = new ProduceResponseData();
+
+    TopicAliases.fill(
+        response.responses(),
+        Stream.generate(() -> new TopicProduceResponse().setName("a")).limit(TOPICS).toList(),
+        TopicProduceResponse::name,
+        TopicProduceResponse::setName);
+
+    assertThat(response.responses().stream().map(TopicProduceResponse::name).toList())
+        .isEqualTo(Collections.nCopies(TOPICS, "a"));
+  }
+}
