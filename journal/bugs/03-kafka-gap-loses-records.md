@@ -9,4 +9,4 @@ is refused, with an error that clients retry, if it begins beyond that (`ClaimNa
 
 **Test:** `KafkaSequenceGapIT`, and `IdempotentProduceTest.aBatchIsRefusedUntilTheOneBeforeItIsStored`. franz-go itself was not run again: Debian has no package of it.
 
-**Cost:** an idempotent batch waits for a Raft entry after its records, so its acknowledgment takes about twice as long, and needs the vnode's majority. Two new requests and commands.
+**Cost:** an idempotent batch waits for a Raft entry after its records, so its acknowledgment takes about twice as long, and needs the vnode's majority. On a busy machine one Java producer with the default settings fell from 34,000-43,000 records a second to 19,000-23,000 (two short runs each). Two new requests and commands.

@@ -11,4 +11,4 @@ whose resends are told *unknown*. A vnode also takes at most 30,000 ranges. Seal
 **Test:** `ProducerBudgetTest`.
 
 **Cost:** `Produce`, `Open`, `Locate`, `FinishSeal` and the vnode's snapshot changed incompatibly. A topic takes at most 80,000 names and a vnode 90,000, where each range took 50,000.
-A named producer's start may take a Raft entry, and it makes one more each minute while it sends.
+A named producer's start and end may each take a Raft entry, which for Python's means every batch, and it makes one more each minute while it sends.
