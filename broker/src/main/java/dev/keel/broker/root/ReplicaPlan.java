@@ -181,10 +181,14 @@ final class ReplicaPlan {
 
   /**
    * Calls off a move to an unfit broker, which may never catch up, unless that broker is up and
-   * there is no alternative.
+   * there is no alternative. Calls off a shrink if those that would remain have no majority, since
+   * it could not be made, and would hold up every repair of the group.
    */
   private ReplicaSet withoutStalledMove(VnodeId group, ReplicaSet replicaSet) {
     ReplicaMove move = replicaSet.move();
+    if (move != null && move.in().isEmpty() && !hasMajority(replicaSet.moved().disks())) {
+      return replicaSet.with(move.cancel());
+    }
     if (move == null || move.in().stream().allMatch(this::isFit)) {
       return replicaSet;
     }

@@ -35,7 +35,7 @@ final class RandomController {
       give(pick(given));
     } else if (move == null) {
       plan(group);
-    } else if (dice < 14 && !move.in().isEmpty()) {
+    } else if (dice < 14) {
       cluster.callOff(group);
     } else if (dice < 60) {
       given.add(new Order(group, move));

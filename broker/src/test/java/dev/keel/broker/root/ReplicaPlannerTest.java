@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.Departure;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.ReplicaSet;
@@ -233,6 +234,19 @@ class ReplicaPlannerTest {
     fixture.plan();
 
     assertSpread(fixture, fixture.map.root().moved().disks());
+  }
+
+  @Test
+  void aShrinkIsCalledOffIfThoseThatWouldRemainLoseTheirMajority() {
+    PlannerFixture fixture = new PlannerFixture(5, 4);
+    fixture.map = fixture.map.withDeparture(fixture.disk(4), Departure.DRAIN);
+    fixture.plan();
+    List<DiskId> kept = fixture.map.root().moved().disks();
+
+    fixture.down.add(kept.get(0));
+    assertThat(fixture.plan().getFirst().cancelled()).isFalse();
+    fixture.down.add(kept.get(1));
+    assertThat(fixture.plan().getFirst().cancelled()).isTrue();
   }
 
   @Test

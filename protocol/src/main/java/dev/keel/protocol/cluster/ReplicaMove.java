@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
  * the root gains or gives up two. The root orders it, and the group says how it ended.
  *
  * @param epoch of the map that ordered it
- * @param cancelled the root no longer wants the added replicas, though the move may have been made
- *     already
+ * @param cancelled the root no longer wants the move, though it may have been made already
  */
 public record ReplicaMove(long epoch, List<DiskId> in, List<DiskId> out, boolean cancelled) {
   /** Once a move is not under way, it stays as it is. */
