@@ -12,5 +12,5 @@ An fsync on a second thread, overlapping the next group, was tried too. On the s
 **Cost:** Two fsyncs for each group. In three alternating runs on a quick disk ([raw](../results/watermark-fsync.csv)), `tidewater-slice` did 13,700 to 14,900 events for each core, against 14,900 to 15,000,
 and `firehose` 73,600 to 78,800, against 74,000 to 76,500. The p99 was 16 to 24 ms against 42 to 94 on the slice, and 14 to 18 against 15 to 20 on the firehose. The host was far busier during the old build's runs, so they do not show the cost in latency.
 Where a flush takes up to 60 ms, a simulated cluster stores 12,200 to 12,500 large records where it stored 18,600 to 19,300.
-`OverloadTest`'s limits compare the sorter with a journal that pays one slow fsync, so they now leave the watermark's quick, and a new case slows it too.
+`OverloadTest`'s limits compare the sorter with a journal that pays one slow fsync, so they now leave the watermark's quick, and two new cases slow it too. Where the sorter cannot keep up, they store 3,100 to 4,000 records, against 4,900 to 5,600.
 One wrong bit in the watermark of a stopped broker can cost its disk, as one in its journal does. The journal's format is now version 5, and older data is refused.

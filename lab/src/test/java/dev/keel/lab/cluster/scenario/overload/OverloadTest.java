@@ -40,7 +40,10 @@ class OverloadTest {
       new NewRecord(Bytes.utf8("a"), Bytes.wrap(Incompressible.bytes(10_000)), Map.of());
 
   /** How many records were stored when far too many were offered, and what was refused. */
-  private record Outcome(long stored, Set<String> refusals) {}
+  private record Outcome(long stored, Set<String> refusals, long sentBytes) {}
+
+  /** Unlike an outcome's count, this includes records that outwaited the spell of their offer. */
+  private long acknowledged;
 
   /**
    * The sorter flushes four times for each sort, and so falls behind the journal. Two sorts' worth
@@ -110,8 +113,22 @@ class OverloadTest {
   void disksOnWhichTheWatermarkIsSlowTooKeepTheirPace(long seed) {
     Outcome outcome = overloadSlowDisks(new SimCluster(seed, 3, quarter()));
 
+    assertSentLittleMoreThanStored(outcome);
     assertThat(outcome.refusals()).isEmpty();
     assertThat(outcome.stored()).isGreaterThan(11_000);
+  }
+
+  /** Its floor is the quick watermark's, less the same third. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void soDoSuchDisksWhoseSorterCannotKeepUp(long seed) {
+    StorageSettings settings = sixteenth(NO_BATCH_IS_LARGE, USUAL.sorted().stepBytes() / 4);
+    Outcome outcome =
+        overloadSlowDisks(
+            new SimCluster(seed, 3, settings.withOverloadBytes(2 * settings.sortBytes())));
+
+    assertThat(outcome.refusals()).contains("OVERLOADED");
+    assertThat(outcome.stored()).isGreaterThan(4_000 * 2 / 3);
   }
 
   /** A sixteenth of the usual, so that it is soon overloaded. */
@@ -173,16 +190,23 @@ class OverloadTest {
    * The limits in these tests compare the sorter with a journal that pays one slow fsync for each
    * group. So the watermark's is left quick.
    */
-  private static Outcome overloadSlowDisks(long seed, StorageSettings settings) {
+  private Outcome overloadSlowDisks(long seed, StorageSettings settings) {
     SimCluster cluster = new SimCluster(seed, 3, settings);
     cluster
         .brokers()
         .forEach(broker -> broker.machine().drive().keepFlushesPrompt(FlushWatermarkFile.FILE));
-    return overloadSlowDisks(cluster);
+    Outcome outcome = overloadSlowDisks(cluster);
+    assertSentLittleMoreThanStored(outcome);
+    return outcome;
+  }
+
+  private static void assertSentLittleMoreThanStored(Outcome outcome) {
+    assertThat(outcome.sentBytes())
+        .isLessThan(outcome.stored() * RecordPacker.sizeOf(LARGE) * 3 / 2);
   }
 
   /** Offers far more than they can take, and sees that they keep their pace. */
-  private static Outcome overloadSlowDisks(SimCluster cluster) {
+  private Outcome overloadSlowDisks(SimCluster cluster) {
     ClientRequestCounter clientRequestCounter = new ClientRequestCounter(cluster);
     cluster.createTopic(
         "arrivals",
@@ -196,17 +220,18 @@ class OverloadTest {
     assertThat(atTheLimit).isLessThan(2 * 800 * A_WHILE.toSeconds());
     clientRequestCounter.startAfresh();
     long sentBefore = feed.machine().bytesSent();
+    acknowledged = 0;
 
     long farBeyond = storedOf(cluster, producer, 3200) + storedOf(cluster, producer, 3200);
 
     assertThat(farBeyond).isGreaterThan(atTheLimit * 3 / 4);
-    assertThat(feed.machine().bytesSent() - sentBefore)
-        .isLessThan(farBeyond * RecordPacker.sizeOf(LARGE) * 3 / 2);
+    long sentBytes = feed.machine().bytesSent() - sentBefore;
+    assertThat(sentBytes).isLessThan(acknowledged * RecordPacker.sizeOf(LARGE) * 6 / 5);
     Set<String> kinds = new TreeSet<>(clientRequestCounter.byKind().keySet());
     assertThat(kinds).isSubsetOf("OVERLOADED", "OUT_OF_ORDER");
     storedOf(cluster, producer, 100);
     assertThat(storedOf(cluster, producer, 100)).isGreaterThan(90 * A_WHILE.toSeconds());
-    return new Outcome(farBeyond, kinds);
+    return new Outcome(farBeyond, kinds, sentBytes);
   }
 
   /** Each task takes half a millisecond, so the brokers can carry this only in large batches. */
@@ -264,11 +289,15 @@ class OverloadTest {
   }
 
   /** Offers records for a while, and says how many of them were stored in that time. */
-  private static long storedOf(SimCluster cluster, Producer producer, int perSecond) {
+  private long storedOf(SimCluster cluster, Producer producer, int perSecond) {
     AtomicLong stored = new AtomicLong();
     for (int tick = 0; tick < 100 * A_WHILE.toSeconds(); tick++) {
       for (int i = 0; i < perSecond / 100; i++) {
-        var unused = producer.send("arrivals", LARGE).thenRun(stored::incrementAndGet);
+        var unused =
+            producer
+                .send("arrivals", LARGE)
+                .thenRun(stored::incrementAndGet)
+                .thenRun(() -> acknowledged++);
       }
       cluster.runFor(Duration.ofMillis(10));
     }
