@@ -5,6 +5,7 @@
 **Cause:** The [flush watermark](../flush-watermark.md) was fsynced in the background, after the acknowledgment, and one that was missing or broken counted as 0. So the damaged group passed for a torn one, and its broker helped to seal the record out.
 
 **Fix:** The journal's thread fsyncs the watermark before it acknowledges anything, votes and fences included. The watermark's own thread is gone. The file has two slots, written in turn, so that a torn write can be told from damage. A missing watermark beside a journal is damage.
+So is one on a disk that its own map has on the roster. Without that, a disk in its first boot that had lost both files passed for an empty one under its old identity, and still helped to seal records out.
 An fsync on a second thread, overlapping the next group, was tried too. On the simulator's slow disks it stored a third less than the serial one.
 
 **Test:** `PowerCutAndDamageTest`, `JournalTailAndWatermarkTest` and `FlushWatermarkTest`. `simulate` now damages journals at a power cut, and while their broker is down.

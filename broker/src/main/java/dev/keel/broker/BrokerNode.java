@@ -251,6 +251,7 @@ public final class BrokerNode {
 
   private Storage recover(Host host, Disk disk, BrokerSettings settings, RandomGenerator random) {
     try {
+      directory.checkStorageIsThere();
       return Storage.open(
           host,
           disk,

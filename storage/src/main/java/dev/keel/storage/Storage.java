@@ -26,6 +26,11 @@ public record Storage(
     SegmentStore segments,
     MetadataHeadroom metadataHeadroom,
     SortingReserve sortingReserve) {
+  /** Whether a disk has the flush watermark that its first {@link #open} made durable. */
+  public static boolean hasWatermark(Disk disk) {
+    return FlushWatermarkFile.read(disk) >= 0;
+  }
+
   /**
    * Replays the journal on the calling thread, and starts the I/O threads. All that it recovers is
    * durable.

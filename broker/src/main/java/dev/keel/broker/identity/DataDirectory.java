@@ -8,6 +8,7 @@ import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.runtime.Disk;
+import dev.keel.storage.Storage;
 import dev.keel.storage.format.DamageException;
 import dev.keel.storage.format.UnknownFormatException;
 import java.util.random.RandomGenerator;
@@ -60,6 +61,19 @@ public final class DataDirectory {
   /** This boot's identity, once it has {@linkplain #begin begun}. */
   public DiskIdentity identity() {
     return identity;
+  }
+
+  /**
+   * A disk that has lost its journal and its watermark together would pass for a new one. But only
+   * a disk whose storage has been opened gets on the roster.
+   *
+   * @throws DamageException if this one is on the roster, and has no watermark
+   */
+  public void checkStorageIsThere() {
+    ClusterMap map = identity.map();
+    if (map != null && map.broker(identity.disk()).isPresent() && !Storage.hasWatermark(disk)) {
+      throw new DamageException("watermark", "is missing or damaged");
+    }
   }
 
   /**
