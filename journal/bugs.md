@@ -1,5 +1,120 @@
 # Bugs found
 
+Bugs 1 to 82 were listed at 204c6c0b, worst first within each kind. Later numbers were found while those were being fixed, and 92 was not used.
+Each file says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
+
+| # | What was wrong | |
+|---|---|---|
+| [1](bugs/01-watermark-not-durable.md) | A power cut and damage on one disk lost an acknowledged record, or moved a committed cursor back | fixed |
+| [2](bugs/02-journal-group-written-twice.md) | A full disk at the watermark's write put a journal group on disk twice | fixed |
+| [3](bugs/03-kafka-gap-loses-records.md) | The Kafka listener acknowledged a resent batch and dropped it | fixed |
+| [4](bugs/04-restore-skips-new-records.md) | After a restore of all brokers, a running group skipped new records and committed past them | fixed |
+| [5](bugs/05-later-broker-after-a-restore.md) | After a restore, one broker that had joined since the backup made all the others set their disks aside | fixed |
+| [6](bugs/06-snapshot-started-elsewhere.md) | Snapshots that ran elsewhere for seconds made every real broker set its intact disk aside | fixed |
+| [7](bugs/07-reused-address.md) | A cluster captured strangers at a reused address, and moved its data onto them | fixed |
+| [8](bugs/08-waiting-namesake.md) | A second broker with the same id waited unseen, and displaced the real one at its restart | fixed |
+| [9](bugs/09-padded-batch.md) | A padded zstd batch made acknowledged records unreadable, or jammed its range | fixed |
+| [10](bugs/10-orphans-republished-wrongly.md) | The documented recovery of orphaned records corrupted them | fixed |
+| [11](bugs/11-repair-destroys-tail.md) | The repair of a damaged copy destroyed its intact orphaned tail | fixed |
+| [12](bugs/12-late-tail-unreported.md) | The tail of a broker that returned after two days went unreported | fixed |
+| [13](bugs/13-expiry-deletes-young-tail.md) | The expiry of an older segment deleted a young orphaned tail | fixed |
+| [14](bugs/14-cut-off-subscriber.md) | A subscriber that was cut off handled its old keys for minutes, beside their new holder | fixed |
+| [15](bugs/15-rebalance-livelock.md) | Two members that needed 15 s for a batch expelled each other for ever | fixed |
+| [16](bugs/16-busy-key-rebalance.md) | A burst of one key got a healthy subscriber expelled, and the key was handled in two places | fixed |
+| [17](bugs/17-answers-to-stored-batches-dropped.md) | One topic's outage made librdkafka store its healthy topics' records up to four times | fixed |
+| [18](bugs/18-partial-batches-stored-again.md) | One range's outage made librdkafka store the rest of each batch again | fixed |
+| [19](bugs/19-python-flush-hides-failure.md) | Python's `flush` returned normally for a record that had failed | fixed |
+| [20](bugs/20-dismissed-tail-returns.md) | A tail that was cleared or discarded was listed again | fixed |
+| [21](bugs/21-false-tail-after-disk-loss.md) | One lost disk left false orphaned tails that needed an operator | fixed |
+| [22](bugs/22-remade-topic-called-missing.md) | A member whose topic was made again was told `NO_SUCH_TOPIC` for ever | fixed |
+| [23](bugs/23-commit-of-a-remade-topic.md) | A commit that named a former topic got `INVALID_CURSOR`, and its member skipped records or was stuck | fixed |
+| [24](bugs/24-retry-into-remade-topic.md) | A retry through a gateway stored a record again in a topic that was made again | fixed |
+| [25](bugs/25-late-join.md) | A late copy of a join brought back a deleted group, and its successor skipped records | fixed |
+| [26](bugs/26-resend-to-a-remade-group.md) | The resend of a commit that took effect was refused once its group had been made again | fixed |
+| [27](bugs/27-start-from-a-future-time.md) | A start from a future time gave earlier records | fixed |
+| [28](bugs/28-reader-from-a-members-cursor.md) | A reader that started from a member's cursor silently left out the other keys | fixed |
+| [29](bugs/29-expiry-while-replicas-are-away.md) | A cursor that had missed nothing was called expired, after a segment's replicas were away for a minute | fixed |
+| [30](bugs/30-expiry-after-a-later-split.md) | A member that had missed nothing was told `CURSOR_EXPIRED`, after a later split | fixed |
+| [31](bugs/31-name-under-a-wrong-clock.md) | One wrong clock made a range forget a producer's name, so a resend was stored twice | fixed |
+| [32](bugs/32-permit-after-a-revival.md) | After a revival, a stale token got a new record by permit | fixed |
+| [33](bugs/33-false-zero-lag.md) | A group with records to read had a lag of 0 | fixed |
+| [34](bugs/34-produce-with-closed-input.md) | `keel produce` with its input closed published 146 MB of garbage | fixed |
+| [35](bugs/35-header-name-altered.md) | A Kafka header's name that was not UTF-8 was changed | fixed |
+| [36](bugs/36-producer-tables-multiply.md) | Splitting a topic with 40,000 producers exhausted the brokers' heaps | fixed |
+| [37](bugs/37-zone-loss-during-move.md) | Losing a zone while a replica moved left its vnode without a leader for good | fixed |
+| [38](bugs/38-drain-while-zone-is-down.md) | A drain while a zone was down made the root give up its majority | fixed |
+| [39](bugs/39-restart-after-zone-loss.md) | After a zone with half of the brokers was lost, one restart stopped the cluster | fixed |
+| [40](bugs/40-unmounted-volumes.md) | Two brokers that started once on unmounted volumes left a vnode dead, though every disk returned | fixed |
+| [41](bugs/41-elections-without-commits.md) | Elections that committed nothing filled the Raft log, and the broker then crashed at every start | fixed |
+| [42](bugs/42-dropped-promotion.md) | A dropped promotion and one lost disk left a vnode without a leader for good | fixed |
+| [43](bugs/43-lost-vnode.md) | Two lost disks destroy a vnode, so records with three intact copies can never be read | **open** |
+| [44](bugs/44-lost-sealed-segment.md) | A sealed segment with no whole copy blocked its keys for good | fixed |
+| [45](bugs/45-offline-range-stops-groups.md) | An offline range stopped whole groups, and its topic could not be deleted | fixed |
+| [46](bugs/46-long-scan-fetch.md) | A member behind a gateway never got past a long history of other keys | fixed |
+| [47](bugs/47-long-snapshot.md) | A busy vnode with a long history could never send a replica its snapshot | fixed |
+| [48](bugs/48-catch-up-over-slow-link.md) | Over a slow link, a Raft follower was flooded with copies and never caught up | fixed |
+| [49](bugs/49-repair-beside-a-dead-vnode.md) | While one vnode had no majority, the others stopped rebuilding lost disks | fixed |
+| [50](bugs/50-repair-behind-lost-segments.md) | Segments with no copy left kept those with one from being rebuilt | fixed |
+| [51](bugs/51-deletion-behind-a-backlog.md) | A full broker with a long backlog was never told to delete anything | fixed |
+| [52](bugs/52-full-disk-behind-the-sorter.md) | A disk that was filled while its sorter was behind could never be emptied | fixed |
+| [53](bugs/53-names-of-a-quiet-range.md) | A nightly job with 5,000 new names was refused from its eleventh night | fixed |
+| [54](bugs/54-epochs-use-up-names.md) | One Kafka producer's epochs used up a range's names | fixed |
+| [55](bugs/55-restore-wedges-clients.md) | After a restore of all brokers, a running client never found a leader | fixed |
+| [56](bugs/56-reader-on-cut-off-broker.md) | A Python or Node reader stayed on a broker that was cut off, and got empty batches | fixed |
+| [57](bugs/57-slow-link.md) | At 1 Mbit/s, Python and Node could not send a backlog, and Node could not read one | fixed |
+| [58](bugs/58-python-callback-deadlock.md) | Python's producer deadlocked if a future's callback sent | fixed |
+| [59](bugs/59-throttle-debt.md) | The history throttle ran up a debt that time did not repay | fixed |
+| [60](bugs/60-stopped-replica-leak.md) | Every replica that moved away stayed on its broker's heap | fixed |
+| [61](bugs/61-stray-zone.md) | A broker with a missing or mistyped zone could not be removed | fixed |
+| [62](bugs/62-failed-read-remembered.md) | One passing read error hid a run of a sorted file until a restart | fixed |
+| [63](bugs/63-removal-never-ends.md) | The removal of a broker that was called `drained` never ended | fixed |
+| [64](bugs/64-simulator-lost-two-disks.md) | The simulator lost two disks at once, and expected no range to go offline | fixed |
+| [65](bugs/65-colliding-keys.md) | One frame from a stranger stopped a broker's data loop for minutes, while the broker said that it was ready | fixed |
+| [66](bugs/66-health-watches.md) | A stranger's gRPC health watches exhausted the heap | fixed |
+| [67](bugs/67-frame-backlog.md) | A stranger's pings on a few thousand connections exhausted the heap | fixed |
+| [68](bugs/68-tiny-elements.md) | Tiny HTTP headers or Kafka requests exhausted the heap | fixed |
+| [69](bugs/69-fine-cursors.md) | Joins from finely cut cursors exhausted the brokers' heaps, and again at a restart | fixed |
+| [70](bugs/70-colliding-producers.md) | Producer ids with one hash code stopped the control loops | fixed |
+| [71](bugs/71-padded-subscribe.md) | 254 streams exhausted the heap, since each kept the frame that opened it | fixed |
+| [72](bugs/72-long-producer-names.md) | 509 gRPC streams with long producer names exhausted the heap | fixed |
+| [73](bugs/73-fan-out.md) | A token that could only describe a wide topic locked other tenants out | fixed |
+| [74](bugs/74-foreign-revival.md) | `Revive` told of another topic's segments | fixed |
+| [75](bugs/75-paused-large-minority.md) | Above 13 brokers, a paused broker of a minority took records long after the cut | fixed |
+| [76](bugs/76-congested-minority.md) | A minority on a congested network took records after 5 s | fixed |
+| [77](bugs/77-growth-during-tie.md) | A tie that became a minority took records for ever | fixed |
+| [78](bugs/78-gateway-failover.md) | At one broker's pause or cut, the clients of its gateways waited 3 to 26 s, against 2 | **open** |
+| [79](bugs/79-stale-host-name.md) | A broker at a new IP address was out of its peers' reach for 20 s | fixed |
+| [80](bugs/80-torn-group-taken-for-damage.md) | A torn journal group passed for damage, so a power cut quarantined a sound disk | fixed |
+| [81](bugs/81-failed-stat-taken-for-absence.md) | One failed `stat` at a start quarantined a sound disk | fixed |
+| [82](bugs/82-removed-broker-rejoins.md) | A broker that was removed while it was away rejoined by itself | fixed |
+| [83](bugs/83-first-seconds-of-a-minority.md) | For its first seconds, a minority that has two replicas takes produces and commits | **open** |
+| [84](bugs/84-skipped-numbers-acknowledged.md) | A named producer's record was acknowledged and dropped if later numbers had been sent first | fixed |
+| [85](bugs/85-anothers-producer-name.md) | A token could use another's producer name or id, so that its records were acknowledged and dropped | fixed |
+| [86](bugs/86-deletion-revives.md) | A deletion that did not finish left its topic revived | fixed |
+| [87](bugs/87-dialled-peer.md) | A broker that dialled did not check that its peer was a broker | fixed |
+| [88](bugs/88-readable-data-directory.md) | Every user of the host could read a broker's records | fixed |
+| [89](bugs/89-one-more-stream.md) | A full broker let each connection open one more stream of 16,384 steps | fixed |
+| [90](bugs/90-many-headers.md) | A record's headers took twenty times what any budget counted | fixed |
+| [91](bugs/91-revoked-in-a-minority.md) | A broker in a minority delivered records to a revoked token | fixed |
+| [93](bugs/93-missed-boot.md) | A holder that had missed a witness's boot listed a false orphaned tail | fixed |
+| [94](bugs/94-outdated-failure-of-a-poll.md) | A poll called a topic missing after it had been made again | fixed |
+| [95](bugs/95-commit-refused-during-a-leave.md) | A commit was refused while an earlier copy of it could still take effect | fixed |
+| [96](bugs/96-resend-of-a-bare-release.md) | The resend of a release with no cursor was refused, though it had taken effect | fixed |
+| [97](bugs/97-two-inits-with-the-same-seeds.md) | Two sets of brokers with the same seeds could each be initialized | fixed |
+| [98](bugs/98-late-rollback-reuses-positions.md) | After a rollback that was caught late, readers skipped later records and ids were used twice | fixed |
+| [99](bugs/99-small-deletion-frees-nothing.md) | Deleting a small topic freed nothing on a full disk | fixed |
+| [100](bugs/100-reserve-of-zeros.md) | The reserve held no space on a file system that compresses | fixed |
+| [101](bugs/101-long-lists.md) | Floods of requests with 250,000 suspects or heartbeats locked other tenants out | fixed |
+| [102](bugs/102-batch-in-flight-stored-again.md) | A Kafka batch in flight when one of its ranges fails is stored in part, and again if the producer renumbers it | **open** |
+| [103](bugs/103-overlong-utf8.md) | HTTP took overlong UTF-8, and stored other bytes than were sent | fixed |
+| [104](bugs/104-commit-from-the-future.md) | A program that writes Keel's frames can commit a cursor from the future | **open** |
+| [105](bugs/105-lag-of-keys-with-no-records.md) | A group that has committed every record can have a lag above zero | **open** |
+| [106](bugs/106-snapshot-of-an-old-group.md) | A new replica of an old Raft group stalled its broker's control thread for seconds | fixed |
+| [107](bugs/107-stalled-root-shrink.md) | A shrink of the root that could not be made was never called off, so the root was never repaired | fixed |
+| [108](bugs/108-colliding-kafka-topics.md) | One Kafka request whose topic names had one hash code would stop the Kafka listener for over ten minutes | fixed |
+
+## Before the numbered list
+
 | What was wrong | How it was found | The test |
 |---|---|---|
 | Each side of a partition could found a cluster, though all the brokers had met. | Review; 25 seeds of 25 then failed | `ClusterInitializerTest.theTwoSidesOfAPartitionDoNotEachInitializeACluster` |

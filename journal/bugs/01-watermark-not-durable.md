@@ -1,4 +1,4 @@
-# 01. A power cut and damage on one disk lost an acknowledged record, or moved a committed cursor back
+# 1. A power cut and damage on one disk lost an acknowledged record, or moved a committed cursor back
 
 **Showed:** All brokers lost power, and one bit of one disk's last journal write was wrong. An acknowledged record was gone, and nothing reported it. A journal that lost its end together with its `watermark` file did the same.
 

@@ -1,4 +1,4 @@
-# 02. A full disk at the watermark's write put a journal group on disk twice
+# 2. A full disk at the watermark's write put a journal group on disk twice
 
 **Showed:** On btrfs, after the disk had been full for a moment, none of 4,000 acknowledged records could be read, or the brokers could not start.
 
