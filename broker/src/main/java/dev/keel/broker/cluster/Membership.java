@@ -353,7 +353,7 @@ public final class Membership {
     rollbackCheck.askRemainingPeers();
     // A rolled-back disk must not take its broker id back from its successor.
     if (rollbackCheck.hasPassed()) {
-      registration.registerIfNeeded(identity.isEmpty(), rollbackCheck.startEpoch());
+      registration.registerIfNeeded(!identity.hasJoined(), rollbackCheck.startEpoch());
     }
   }
 

@@ -20,9 +20,15 @@ import org.jspecify.annotations.Nullable;
  * @param boot the boot that is using the directory
  * @param map the last that this broker adopted, or null if it has not been in a cluster yet
  * @param past the flush watermark at the end of each earlier boot, oldest first
+ * @param hasJoined whether any map that it has adopted had this disk on the roster
  */
 public record DiskIdentity(
-    DiskId disk, BrokerId broker, Boot boot, @Nullable ClusterMap map, List<FlushWatermark> past) {
+    DiskId disk,
+    BrokerId broker,
+    Boot boot,
+    @Nullable ClusterMap map,
+    List<FlushWatermark> past,
+    boolean hasJoined) {
   static final SingleRecordFile<DiskIdentity> FILE =
       new SingleRecordFile<>("identity", 3, Codec.of(DiskIdentity.class));
 
@@ -30,7 +36,12 @@ public record DiskIdentity(
 
   static DiskIdentity fresh(BrokerId broker, @Nullable ClusterMap map, RandomGenerator random) {
     return new DiskIdentity(
-        new DiskId(random.nextLong()), broker, bootAfter(new Boot(0), random), map, List.of());
+        new DiskId(random.nextLong()),
+        broker,
+        bootAfter(new Boot(0), random),
+        map,
+        List.of(),
+        false);
   }
 
   /** Whether this boot created the identity, so that no peer can have seen an earlier watermark. */
@@ -47,11 +58,6 @@ public record DiskIdentity(
     return history().isBehind(seen);
   }
 
-  /** Whether this boot found nothing in the journal: no vote, no Raft entry and no record. */
-  public boolean isEmpty() {
-    return isNew() || past.getLast().units() == 0;
-  }
-
   public BootHistory recentBoots() {
     return new BootHistory(
         disk,
@@ -60,7 +66,8 @@ public record DiskIdentity(
   }
 
   public DiskIdentity with(ClusterMap newMap) {
-    return new DiskIdentity(disk, broker, boot, newMap, past);
+    return new DiskIdentity(
+        disk, broker, boot, newMap, past, hasJoined || newMap.broker(disk).isPresent());
   }
 
   public void saveTo(Disk directory) {
@@ -77,7 +84,7 @@ public record DiskIdentity(
         Stream.concat(past.stream(), Stream.of(new FlushWatermark(disk, boot, units)))
             .skip(past.size() == DiskHistory.MAX_PAST_BOOTS ? 1 : 0)
             .toList();
-    return new DiskIdentity(disk, broker, bootAfter(boot, random), map, ends);
+    return new DiskIdentity(disk, broker, bootAfter(boot, random), map, ends, hasJoined);
   }
 
   /** The high half counts starts. The low half is random, as a restored disk repeats a count. */

@@ -52,7 +52,7 @@ public sealed interface ClusterRequest<R> extends Request<R> {
    * Asks the root's leader to put a broker on the roster, or to note its new address. It fails with
    * {@code FORBIDDEN} if the broker has been removed since it started.
    *
-   * @param empty whether its disk has never held a vote or a record
+   * @param empty whether its disk has never been on the roster, and so holds no vote or record
    * @param startEpoch the map's epoch when this boot began
    */
   @Tag(503)
