@@ -45,9 +45,12 @@ public final class RollbackWitness {
     return map != null && 2 * behind.size() >= map.roster().size();
   }
 
-  /** In a large cluster a broker has watermarks of a few peers only, so this counts just those. */
-  boolean areMostBehind() {
-    return behind.size() > Math.max(1, confirmed.size());
+  /**
+   * Whether most peers are behind, even if so many more prove sound. In a large cluster a broker
+   * has watermarks of a few peers only, so this counts just those.
+   */
+  boolean areMostBehind(long moreSound) {
+    return behind.size() > Math.max(1, confirmed.size() + moreSound);
   }
 
   private boolean isInUse(DiskId disk) {

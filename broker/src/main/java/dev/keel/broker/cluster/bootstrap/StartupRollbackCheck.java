@@ -245,10 +245,14 @@ public final class StartupRollbackCheck {
     if (state == State.ASKING || awaitsOthers()) {
       return;
     }
-    if (witness.areMostBehind()) {
+    long absent =
+        rosterPeers.others().stream().filter(peer -> !answered.contains(peer.id())).count();
+    if (witness.areMostBehind(absent)) {
       stop(
-          "The other brokers have been restored from a backup, and this data directory is later than that: start this broker with an empty one.");
-    } else if (!isDisputed() && rosterPeers.isQuorumToStart(agreeing)) {
+          "Most other brokers have been restored from a backup, and this data directory is later than that. If that was meant, start this broker with an empty one. If not, keep it, and start them with their latest directories.");
+    } else if (!witness.areMostBehind(0)
+        && !isDisputed()
+        && rosterPeers.isQuorumToStart(agreeing)) {
       state = State.PASSED;
       listeners.forEach(Runnable::run);
     }

@@ -1,0 +1,37 @@
+package dev.keel.lab.cluster.scenario.disks;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.simulator.Drive;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Copies of all brokers' disks, taken while all were stopped. */
+public final class Backup {
+  private final Map<SimBroker, Drive.Copy> copies = new LinkedHashMap<>();
+
+  private Backup() {}
+
+  /** Stops the cluster, copies it, and starts it again. */
+  public static Backup of(SimCluster cluster) {
+    Backup backup = new Backup();
+    cluster.brokers().forEach(SimBroker::stop);
+    cluster.runUntil(() -> cluster.brokers().stream().noneMatch(b -> b.machine().isRunning()));
+    cluster.brokers().forEach(broker -> backup.copies.put(broker, broker.machine().drive().copy()));
+    cluster.brokers().forEach(SimBroker::start);
+    return backup;
+  }
+
+  /** Kills the broker, and puts its copy back. */
+  public void putBack(SimBroker broker) {
+    broker.machine().drive().restore(requireNonNull(copies.get(broker)));
+  }
+
+  /** Puts every copy back, and starts the brokers. */
+  public void restore() {
+    copies.keySet().forEach(this::putBack);
+    copies.keySet().forEach(SimBroker::start);
+  }
+}
