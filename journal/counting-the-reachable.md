@@ -48,7 +48,7 @@ at no cost. A broker that has missed rounds pings twelve others, once in 2 s if 
 - Counting the whole roster after each stall would be exact, but is a broadcast from a broker that is in trouble. The sample is exact up to thirteen brokers. Beyond that, a stalling broker on the smaller side of a
   nearly even split may pass it by chance, and then refuses only once the count has run.
 - The price: after a stall of over a second, a broker in the majority refuses until its next round and one round trip. Its peers have given it up by then anyway.
-- With four brokers or fewer only a lone broker is a minority, and it can commit nothing. So there the proof is waived, and a woken leader's stale requests still meet the fencing itself.
+- With three brokers or fewer only a lone broker is a minority, and it can commit nothing. So there the proof is waived, and a woken leader's stale requests still meet the fencing itself.
 
 The sample of twelve and the silence have since given way to [a count that is shared](bugs/75-paused-large-minority.md).
 

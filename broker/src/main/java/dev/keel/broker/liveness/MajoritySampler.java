@@ -94,7 +94,7 @@ public final class MajoritySampler {
   /** A broker that knows that it is in a minority asks for nothing, until it has left it. */
   public void runRound(boolean inMinority) {
     long now = loop.nanoTime();
-    if (rosterPeers.othersForHalf() <= 1) {
+    if (rosterPeers.othersForHalf() <= 1 && rosterPeers.size() <= 3) {
       proof.waive(); // Any write is proof enough, since it needs a second replica.
       waivedNanos = now;
       return;
