@@ -61,7 +61,7 @@ Excluding a follower that is only slow was not built. Every pause of a collector
 `OfflineRangeRevival` records the operator's permission, and the seal that was being retried then falls back on the longest copy that is not lost. If a majority
 answers after all, that is used. A deletion does the same without being asked, since its records are given up anyway.
 
-- **Positions.** Readers may have saved or committed cursors beyond the surviving copy, and nobody knows how far. So a segment may hold at most 2^40 records, and
+- **Positions.** Readers may have saved or committed cursors beyond the surviving copy, and nobody knows how far. So a segment may hold at most 2^29 records, and
   the successor of a revived one starts there. Cursors name only positions, so nothing else had to learn of the gap.
 - **A replica that returns** has a longer prefix of the same sequence. Every read is bounded by the committed end.
 - **A writer that returns alive** could still acknowledge with F until it hears of the seal. No rule without a clock can prevent that, short of acknowledging on all three.

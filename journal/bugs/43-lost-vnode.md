@@ -28,7 +28,7 @@ Bugs 37, 38, 41 and 42 led to this state after a single loss. They are fixed.
    The vnode then serves nothing until step 6. That is replicated state, so every later leader carries on.
 5. **Every serving broker must answer a sweep.** It stops its writers of names in the arc, durably fences those copies, and lists the ones that the survivor does not know. That ends all permits.
 6. **The leader reconciles.** It chains the listed segments by keys and starts. A segment with a successor ends no later than that begins, and the last ends at the longest of a fenced majority. A segment that does not fit
-   becomes an orphaned tail, and a hole becomes a gap that readers are told of. Each range goes on 2^40 positions beyond the highest that was seen, as after a revival. The producers' sequence numbers are rebuilt from the copies' summaries.
+   becomes an orphaned tail, and a hole becomes a gap that readers are told of. Each range goes on 2^29 positions beyond the highest that was seen, as after a revival. The producers' sequence numbers are rebuilt from the copies' summaries.
 
 The root cannot order its own recovery, so that command goes to the survivor. It must hear from a majority of the roster, none of which knows a leader of the root. It takes the newest map that any of them has, raises
 the epoch far above it, and does step 3. It merges the brokers' access lists, so that no revoked token returns.

@@ -4,7 +4,7 @@
 
 **Cause:** The client knew later terms and a later map than the restored cluster had, and ignored all earlier ones.
 
-**Fix:** A client's `Hello` names the boot that last welcomed it there. A broker whose disk never had that boot says so, once its rollback check has passed. The client then forgets its terms and epochs, and its members join again. Producers and readers carry on.
+**Fix:** A client's `Hello` names the boot that last welcomed it there. A broker whose disk never had that boot says so, once its rollback check has passed. The client then forgets its terms and epochs, and its members join again. Producers and readers carry on, except that a name which was first claimed after the backup is told *unknown*.
 
 **Test:** `RestoredClusterClientsTest`, and `RestoredClusterCursorsTest` for a member, a producer and a reader.
 

@@ -4,7 +4,7 @@
 
 **Cause:** the seal was short, and its successor began at its end. A start also waited only 250 ms for peers beyond a majority.
 
-**Fix:** the successor starts beyond a gap, as in [4](04-restore-skips-new-records.md), and a start waits up to 2 s for every peer that gossip holds to be alive. The short seal itself [cannot be prevented](../rollback-detection.md#what-a-start-cannot-wait-for).
+**Fix:** the successor starts beyond a gap, as in [4](04-restore-skips-new-records.md), and a start waits up to 2 s for every peer that gossip holds to be alive. The short seal itself [is still open](109-rollback-without-a-witness.md).
 
 **Test:** `LateRollbackTest`, and `RolledBackDiskTest.andLongerForOneThatGossipHoldsToBeAlive`.
 

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  */
 public final class ClockPoll {
   /** Clocks this close need no third opinion, so a slow replica does not delay the poll. */
-  static final long CLOSE_MILLIS = Duration.ofSeconds(1).toMillis();
+  public static final long CLOSE_MILLIS = Duration.ofSeconds(1).toMillis();
 
   /** Of two clocks further apart than this, one is wrong, and nothing says which. */
   private static final long MAX_SPREAD_MILLIS = Duration.ofMinutes(1).toMillis();

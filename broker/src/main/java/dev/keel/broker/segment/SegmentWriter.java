@@ -116,6 +116,11 @@ final class SegmentWriter implements SegmentTail {
       done.fail(NOT_WRITER);
       return;
     }
+    if (end + request.sequences().length > segment.positionLimit()) {
+      abandon(); // Its roll is long overdue.
+      done.fail(NOT_WRITER);
+      return;
+    }
     if (context.store().isFull() || quorum.isBlockedByFullDisks()) {
       done.fail(CopyFetcher.DISK_FULL);
       return;

@@ -10,7 +10,11 @@ import dev.keel.protocol.keys.StepFunction;
  * @param start its first position, which is the highest end among the segments that it follows
  */
 public record Segment(SegmentId id, KeyRange keys, long start, Placement placement) {
-  public static final long MAX_RECORDS = 1L << 40;
+  /**
+   * A revival skips so many positions. That must stay well below those that a restore skips in the
+   * time that it takes, which are half a billion a minute.
+   */
+  public static final long MAX_RECORDS = 1L << 29;
 
   /** No copy of this segment ever ends beyond this position. */
   public long positionLimit() {

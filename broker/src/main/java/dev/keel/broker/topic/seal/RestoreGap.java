@@ -1,8 +1,13 @@
 package dev.keel.broker.topic.seal;
 
+import dev.keel.broker.clock.ClockPoll;
+import dev.keel.broker.topic.TopicContext;
+import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.wire.DataRequest.Fence;
 import java.time.Instant;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.function.LongConsumer;
 
 /**
  * Keeps a range from using a position twice after a restore from a backup. From inside, a restored
@@ -24,14 +29,34 @@ final class RestoreGap {
   private RestoreGap() {}
 
   /**
-   * The lowest start for the successor of a segment that these replicas have fenced. It goes by the
-   * earliest of their clocks, since a start in the future would leave no gap at a later restore.
+   * Finds the lowest start for the successors of these segments. A clock that is behind would leave
+   * no gap now, and one that is ahead none at a later restore. So no single clock decides, unless
+   * no majority agrees.
    */
-  static long lowestStartAfter(List<Fence.Fenced> replies) {
+  static void lowestStartAfter(List<SegmentEnd> ends, TopicContext context, LongConsumer done) {
+    List<Fence.Fenced> replies = ends.stream().flatMap(end -> end.replies().stream()).toList();
     if (replies.stream().allMatch(reply -> reply.witness().past().isEmpty())) {
-      return 0;
+      done.accept(0);
+      return;
     }
-    long nowMillis = replies.stream().mapToLong(Fence.Fenced::wallMillis).min().orElseThrow();
-    return Math.clamp(nowMillis - ORIGIN_MILLIS, 0, MAX_MILLIS) * POSITIONS_PER_MILLI;
+    LongSummaryStatistics clocks =
+        replies.stream().mapToLong(Fence.Fenced::wallMillis).summaryStatistics();
+    long brokers = replies.stream().map(reply -> reply.witness().disk()).distinct().count();
+    if (brokers > 1 && clocks.getMax() - clocks.getMin() <= ClockPoll.CLOSE_MILLIS) {
+      done.accept(positionAt(clocks.getMin()));
+      return;
+    }
+    ClockPoll.run(
+        context.loop(),
+        context.self(),
+        context.replicas(),
+        context.map().replicasOf(context.vnode()),
+        Callback.of(
+            time -> done.accept(positionAt(time.earliestMillis())),
+            failure -> done.accept(positionAt(clocks.getMin()))));
+  }
+
+  private static long positionAt(long wallMillis) {
+    return Math.clamp(wallMillis - ORIGIN_MILLIS, 0, MAX_MILLIS) * POSITIONS_PER_MILLI;
   }
 }

@@ -12,11 +12,11 @@ import java.util.stream.Stream;
 /**
  * Where a seal has found that a segment ends, and the copies that may reach further.
  *
- * @param lowestStart of its successor: see {@link RestoreGap}
+ * @param replies the fences that it was found from, or none if the writer reported it
  */
-record SegmentEnd(CopySummary summary, List<PossibleTail> tails, long lowestStart) {
+record SegmentEnd(CopySummary summary, List<PossibleTail> tails, List<Fence.Fenced> replies) {
   SegmentEnd(CopySummary summary, List<PossibleTail> tails) {
-    this(summary, tails, 0);
+    this(summary, tails, List.of());
   }
 
   static SegmentEnd of(
@@ -28,7 +28,7 @@ record SegmentEnd(CopySummary summary, List<PossibleTail> tails, long lowestStar
   }
 
   /** The same end, as found from these replies and not from the segment's writer. */
-  SegmentEnd foundFrom(List<Fence.Fenced> replies) {
-    return new SegmentEnd(summary, tails, RestoreGap.lowestStartAfter(replies));
+  SegmentEnd foundFrom(List<Fence.Fenced> fences) {
+    return new SegmentEnd(summary, tails, fences);
   }
 }

@@ -10,6 +10,7 @@ import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.simulator.Drive;
+import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -58,6 +59,19 @@ class LateRollbackTest {
     assertThat(now.subList(now.size() - 3, now.size()))
         .extracting(ReadRecord::id)
         .doesNotContainAnyElementsOf(seen.records().stream().map(ReadRecord::id).toList());
+  }
+
+  @Test
+  @ExpectedToFail(bug = 109, with = "acknowledged")
+  void theLogKeepsThoseRecords() {
+    cluster.brokers().stream()
+        .filter(each -> !each.machine().isRunning())
+        .forEach(SimBroker::start);
+    cluster.runFor(Duration.ofMinutes(1));
+
+    assertThat(cluster.readValues("arrivals", Start.EARLIEST))
+        .as("all that was acknowledged")
+        .containsExactly("a1", "a2", "a3", "a4", "a5", "a6");
   }
 
   private Page readAll() {

@@ -16,6 +16,7 @@ import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.scenario.disks.Backup;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
@@ -285,6 +286,31 @@ class OfflineRangeTest {
     leader.restart();
 
     cluster.awaitAnswer(admin::listTopics, names -> !names.contains(topic));
+  }
+
+  @Test
+  void aCursorFromAfterARevivalSkipsNothingAfterARestore() {
+    Backup backup = Backup.of(cluster);
+    cluster.publish(topic, "a1");
+    TopicDescription described = cluster.describe(topic);
+    lose(twoReplicasThatSpareTheRaftGroups(segmentOfA(described)));
+    cluster.await(admin.reviveTopic(topic));
+    cluster.publish(topic, "a2");
+    Start saved = Start.from(cluster.read(topic, Start.LATEST).cursor());
+
+    cluster.runFor(Duration.ofMinutes(3));
+    backup.restore();
+    cluster.publish(topic, "a3");
+
+    assertThat(cluster.readValues(topic, saved)).containsExactly("a3");
+  }
+
+  private List<SimBroker> twoReplicasThatSpareTheRaftGroups(Segment of) {
+    List<DiskId> two = of.placement().replicas().subList(0, 2);
+    assertThat(map.replicaSets().values())
+        .allMatch(
+            set -> 2 * set.disks().stream().filter(two::contains).count() < set.disks().size());
+    return two.stream().map(cluster::withDisk).toList();
   }
 
   /** All three replicas have a1, and only the doomed have a2 and a3. */

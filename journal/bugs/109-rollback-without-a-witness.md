@@ -1,0 +1,18 @@
+# 109. A restored disk whose only witness is down lets a seal leave out acknowledged records
+
+**Showed:** a writer and one follower acknowledged two records while the other follower was cut off. The writer died, and the first follower was restored from before them. The followers sealed the segment without those records. Raft entries can be taken back in the same way.
+
+**Cause:** only the dead broker knows that the disk once held more.
+
+**Open:** the two live brokers have the very disks and messages that they would have if the records had never been sent, and the follower had only been restarted. In that run they must seal, since one dead broker and one restart may not stop a range. So no rule can serve both runs. These ways were weighed, and none was built:
+
+- **A start waits for every broker that it shares data with.** A power cut that one broker does not survive would then need an operator.
+- **It waits until those are lost.** That costs `--lost-after` at each such start, and loses the records all the same if the witness returns later.
+- **Acknowledge only once a third broker has the watermark.** With three brokers, none may then be down.
+- **Put the records back when the witness returns.** Readers have passed them by then, and later records of their keys are stored.
+
+What could be done is done: a start waits for every peer that seems alive, [no position is used twice](98-late-rollback-reuses-positions.md), and the records are kept and listed as an orphaned tail once the witness returns.
+
+**Test:** `LateRollbackTest.theLogKeepsThoseRecords`, expected to fail. `RolledBackDiskTest` is its control, with the witness up.
+
+**Cost:** none.
