@@ -104,6 +104,23 @@ class ProducerBudgetTest {
     assertThat(topic.producers().isEmpty()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 365})
+  void anUnnamedProducerIsForgottenAfterTwoHoursAndCanTell(int daysAheadAtFirst) {
+    Topic topic = create("arrivals", 1);
+    long segment = topic.rangeAt(0).id().number();
+    seal(topic, SealPlan.roll(KeyRange.ALL), Map.of(new ProducerId(1), 7L));
+
+    ageAt(Duration.ofDays(daysAheadAtFirst));
+    ageAt(Duration.ZERO);
+    ageAt(Duration.ofHours(2));
+    assertThat(restoredHistoryOf(topic, 1).lastSequence().at(0)).isEqualTo(7);
+    ageAt(Duration.ofMinutes(121));
+
+    assertThat(topic.producers().isEmpty()).isTrue();
+    assertThat(restoredHistoryOf(topic, 1).forgottenThrough().at(0)).isEqualTo(segment);
+  }
+
   @Test
   void topicsAreRefusedBeyondTheVnodesBudgetOfRanges() {
     assertThat(IntStream.range(0, 40).filter(i -> apply(creation("wide-" + i, 1024))).count())

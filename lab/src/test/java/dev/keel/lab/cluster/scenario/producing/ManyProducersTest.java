@@ -106,11 +106,12 @@ class ManyProducersTest {
         .extracting(Failure::code, Failure::outcome)
         .containsExactly(ErrorCode.CONFLICT, Outcome.REFUSED);
     for (int hours = 0; hours < 24; hours++) {
-      letPass(Duration.ofHours(1));
+      // Names are dated every ten minutes.
+      letPass(Duration.ofMinutes(10));
+      letPass(Duration.ofMinutes(50));
       cluster.awaitFailure(sendAs("berth-8", "a2"));
     }
-    // The names were dated only after the first jump.
-    letPass(Duration.ofMinutes(70));
+    letPass(Duration.ofMinutes(25));
     cluster.await(sendAs("berth-8", "a2"));
   }
 
