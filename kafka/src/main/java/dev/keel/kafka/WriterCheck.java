@@ -20,6 +20,12 @@ final class WriterCheck {
   /** How long an answer is trusted, so that a fast producer asks seldom. */
   private static final long VALID_NANOS = Duration.ofMillis(100).toNanos();
 
+  /**
+   * Longer than a failover. A wait holds up the producer's other topics, and each topic that is
+   * down adds its own.
+   */
+  private static final Duration BRIEF_WAIT = Duration.ofSeconds(2);
+
   /** For a batch with more keys it asks about the whole topic. */
   private static final int MAX_KEYS = 256;
 
@@ -30,6 +36,9 @@ final class WriterCheck {
   private boolean failing;
   private boolean asking;
 
+  /** Whether the last look-up failed or was slow. A vnode that is merely slow gets more time. */
+  private boolean slow;
+
   WriterCheck(ConnectionContext context, String topic) {
     this.context = context;
     this.topic = topic;
@@ -38,7 +47,8 @@ final class WriterCheck {
   CompletableFuture<Done> require(DecodedBatch batch) {
     long[] hashes =
         batch.records().stream().mapToLong(record -> KeyRange.hash(record.key())).toArray();
-    if (context.nanoTime().getAsLong() - writableSinceNanos > VALID_NANOS) {
+    long askedNanos = context.nanoTime().getAsLong();
+    if (askedNanos - writableSinceNanos > VALID_NANOS) {
       writable = KeySet.NONE;
     }
     if (Arrays.stream(hashes).allMatch(writable::contains)) {
@@ -46,12 +56,13 @@ final class WriterCheck {
     }
     return context
         .client()
-        .findWritable(topic, keysOf(hashes), ProduceResponder.OPTIONS.timeout())
-        .thenApplyAsync(found -> noteWritable(found, hashes), context.thread());
+        .findWritable(topic, keysOf(hashes), slow ? ProduceResponder.OPTIONS.timeout() : BRIEF_WAIT)
+        .thenApplyAsync(found -> noteWritable(found, hashes, askedNanos), context.thread());
   }
 
   void noteFailure(Throwable thrown) {
     writable = KeySet.NONE;
+    slow = true;
     failing = KafkaErrors.causeOf(thrown) instanceof KeelException e && Failure.of(e).isTransient();
   }
 
@@ -77,7 +88,8 @@ final class WriterCheck {
     return failing;
   }
 
-  private Done noteWritable(KeySet found, long[] hashes) {
+  private Done noteWritable(KeySet found, long[] hashes, long askedNanos) {
+    slow = context.nanoTime().getAsLong() - askedNanos > BRIEF_WAIT.toNanos() / 2;
     if (!Arrays.stream(hashes).allMatch(found::contains)) {
       throw NO_WRITER.toException();
     }

@@ -135,6 +135,21 @@ class IdempotentProduceTest {
     assertThat(stored()).as("the stored records").hasSize(2 * keys.length);
   }
 
+  /** Responses go in order, and a producer has few requests in flight for all its topics. */
+  @Test
+  void aTopicThatIsDownHoldsUpItsConnectionOnlyBriefly() {
+    cluster.createTopic(TOPIC);
+    ProduceResponder connection = connect();
+    assertThat(answer(connection, 0, 0, "a")).isEqualTo(Errors.NONE);
+    cluster.othersThan(cluster.leaderFor(TOPIC)).forEach(broker -> broker.machine().pause());
+    cluster.runFor(Duration.ofSeconds(1));
+
+    var refused = send(connection, 0, 1, "b");
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(refused).isCompletedWithValue(Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
+  }
+
   private List<SimBroker> twoThatSpareTheVnode(List<Segment> ranges) {
     ClusterMap map = cluster.await(cluster.admin().view()).map();
     var vnode = map.replicasOf(map.ring().ownerOf(TOPIC));
