@@ -7,6 +7,10 @@
 **Fix:** a producer that begins beyond what the vnode knows to be stored raises the name's floor, before it sends anything. A record below the floor fails with `CONFLICT`, as unknown,
 at the vnode or at the writer. A name that has expired gets a new incarnation, so a writer's memory of the old one drops nothing.
 
-**Test:** `SkippedNumbersTest`, and `ManyProducersTest.aNameThatHasExpiredBeginsAfreshThoughItsSegmentIsStillOpen`.
+At first a revival left a hole. A producer that outlived it went on to later numbers, and so vouched for its lost records: whoever sent those again had them acknowledged and dropped.
+Now a claim counts the topic's revivals, and one from before the last is neither honored nor reported under. A restore of the whole cluster from a backup is not counted, since no broker can tell it from a restart.
+
+**Test:** `SkippedNumbersTest`, `OfflineRangeTest.aNamedProducersLostRecordIsNotCalledADuplicate`, and `ManyProducersTest.aNameThatHasExpiredBeginsAfreshThoughItsSegmentIsStillOpen`.
 
 **Cost:** a named HTTP request waits for a Raft entry after its records. Once a successor has taken over from a producer that crashed, numbers before the successor's first are answered *unknown*, though they may be stored.
+A revival may stop a named producer that has records under way, with `CONFLICT`. `NameClaim`, `MarkStored` and the vnode's snapshot changed for it.

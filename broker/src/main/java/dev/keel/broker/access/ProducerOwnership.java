@@ -27,8 +27,8 @@ final class ProducerOwnership {
               new Locate(topic, id, from, suspects, producer.ownedBy(owner));
           case ClaimName(var topic, var name, long first, var rules) ->
               new ClaimName(topic, name.ownedBy(owner), first, rules);
-          case MarkStored(var topic, var name, long incarnation, long below) ->
-              new MarkStored(topic, name.ownedBy(owner), incarnation, below);
+          case MarkStored(var topic, var name, var claim, long below) ->
+              new MarkStored(topic, name.ownedBy(owner), claim, below);
           default -> request;
         };
     return (Request<R>) owned;

@@ -152,10 +152,11 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
 
   /**
    * All of a named producer's records, from the first that it claimed, are stored {@code below} a
-   * number. It fails with {@code CONFLICT} if the topic has forgotten that incarnation of the name.
+   * number. It fails with {@code CONFLICT} unless the name's claim still {@link
+   * NameClaim#continues} this one.
    */
   @Tag(261)
-  record MarkStored(TopicName topic, ProducerId name, long incarnation, long below)
+  record MarkStored(TopicName topic, ProducerId name, NameClaim claim, long below)
       implements TopicRequest<Done> {}
 
   @Tag(211)

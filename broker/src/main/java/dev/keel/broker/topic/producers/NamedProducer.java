@@ -18,6 +18,7 @@ public record NamedProducer(
     ProducerId name,
     long incarnation,
     long floor,
+    int losses,
     long next,
     StepFunction ahead,
     long usedByMillis,
@@ -27,6 +28,7 @@ public record NamedProducer(
         claim.name(),
         incarnation,
         claim.first(),
+        0,
         claim.first(),
         StepFunction.NONE,
         ProducerTable.UNDATED,
@@ -39,7 +41,7 @@ public record NamedProducer(
   }
 
   public NameClaim claim() {
-    return new NameClaim(incarnation, floor);
+    return new NameClaim(incarnation, floor, losses);
   }
 
   ProducerHistory history() {
@@ -54,7 +56,8 @@ public record NamedProducer(
   NamedProducer storedBelow(long sequence) {
     long raised = Math.max(next, sequence);
     StepFunction left = ahead.map(last -> last < raised ? StepFunction.ABSENT : last);
-    return new NamedProducer(name, incarnation, floor, raised, left, usedByMillis, outlivesTopic);
+    return new NamedProducer(
+        name, incarnation, floor, losses, raised, left, usedByMillis, outlivesTopic);
   }
 
   /**
@@ -63,15 +66,33 @@ public record NamedProducer(
   NamedProducer skippedTo(long sequence) {
     NamedProducer raised = storedBelow(sequence);
     return new NamedProducer(
-        name, incarnation, raised.next, raised.next, raised.ahead, usedByMillis, outlivesTopic);
+        name,
+        incarnation,
+        raised.next,
+        losses,
+        raised.next,
+        raised.ahead,
+        usedByMillis,
+        outlivesTopic);
+  }
+
+  /**
+   * The lost numbers may lie beyond {@link #next}. Kafka's producers, whose names outlive the
+   * topic, report before they acknowledge and never go back, so they are not disturbed.
+   */
+  NamedProducer afterLoss() {
+    int counted = outlivesTopic ? losses : losses + 1;
+    return new NamedProducer(
+        name, incarnation, next, counted, next, ahead, usedByMillis, outlivesTopic);
   }
 
   NamedProducer sealed(KeyRange keys, long last) {
     StepFunction raised = last < next ? ahead : ahead.max(StepFunction.over(keys, last));
-    return new NamedProducer(name, incarnation, floor, next, raised, usedByMillis, outlivesTopic);
+    return new NamedProducer(
+        name, incarnation, floor, losses, next, raised, usedByMillis, outlivesTopic);
   }
 
   NamedProducer dated(long millis) {
-    return new NamedProducer(name, incarnation, floor, next, ahead, millis, outlivesTopic);
+    return new NamedProducer(name, incarnation, floor, losses, next, ahead, millis, outlivesTopic);
   }
 }

@@ -113,9 +113,9 @@ public final class ProducerTable {
   }
 
   /** The producer's claim began within what was stored, so its word extends that without a gap. */
-  public Result<Done> markStored(ProducerId name, long incarnation, long below) {
+  public Result<Done> markStored(ProducerId name, NameClaim claim, long below) {
     NamedProducer known = names.get(name);
-    if (known == null || known.incarnation() != incarnation) {
+    if (known == null || !known.claim().continues(claim)) {
       return Result.refused(ErrorCode.CONFLICT, "The topic has forgotten the producer's name.");
     }
     use(known.storedBelow(below));
@@ -142,14 +142,14 @@ public final class ProducerTable {
    * After a loss of acknowledged records, a producer's word no longer shows that they are stored.
    */
   public void doubtAcknowledged() {
-    List.copyOf(names.values()).forEach(named -> put(named.skippedTo(named.next())));
+    List.copyOf(names.values()).forEach(named -> put(named.afterLoss()));
   }
 
   /** After a sealed segment has lost records, no number shows that a record is stored. */
   public void doubtSealed() {
     limitRows(0);
     limitSteps(0);
-    doubtAcknowledged();
+    List.copyOf(names.values()).forEach(named -> put(named.skippedTo(named.next())));
   }
 
   public boolean isEmpty() {

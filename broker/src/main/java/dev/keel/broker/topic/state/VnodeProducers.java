@@ -46,7 +46,7 @@ public final class VnodeProducers {
   Result<Done> mark(MarkStored mark) {
     ProducerTable left = ofDeleted.get(mark.topic());
     return (left != null ? Result.ok(left) : topics.find(mark.topic()).map(Topic::producers))
-        .then(table -> table.markStored(mark.name(), mark.incarnation(), mark.below()));
+        .then(table -> table.markStored(mark.name(), mark.claim(), mark.below()));
   }
 
   Result<Done> age(MajorityTime now) {

@@ -71,9 +71,12 @@ final class NamedSequence {
 
   /** Whether the vnode that gave this history still knows the name as it was claimed. */
   boolean isKnownIn(ProducerHistory history) {
-    return claim != null
-        && history.claim() != null
-        && history.claim().incarnation() == claim.incarnation();
+    return claim != null && history.claim() != null && history.claim().continues(claim);
+  }
+
+  /** Whether a record is acknowledged though an earlier one is not. */
+  boolean hasAcknowledgedAhead() {
+    return open.stream().anyMatch(record -> record.stored);
   }
 
   void claim(Duration limit, Callback<Done> done) {
@@ -97,10 +100,12 @@ final class NamedSequence {
   /** Call it before the record is routed. */
   void add(PendingRecord record) {
     long sinceConfirmed = session.loop().nanoTime() - confirmedNanos;
+    if (sinceConfirmed > REPORT_NANOS && !reporting) {
+      sendReport();
+    }
+    // The report goes first, or the new claim would seem to skip numbers.
     if (claim != null && sinceConfirmed > CLAIM_NANOS && open.isEmpty()) {
       onForgotten.run();
-    } else if (sinceConfirmed > REPORT_NANOS && !reporting) {
-      sendReport();
     }
     open.add(record);
   }
@@ -146,7 +151,7 @@ final class NamedSequence {
     long below = storedBelow;
     List<Callback<Done>> waiters = takeWaiters();
     session.call(
-        new MarkStored(topic, name, reported.incarnation(), below),
+        new MarkStored(topic, name, reported, below),
         result -> {
           reporting = false;
           if (reported.equals(claim)) {

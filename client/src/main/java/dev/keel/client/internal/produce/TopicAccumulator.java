@@ -225,14 +225,15 @@ final class TopicAccumulator {
   }
 
   /**
-   * The topic no longer knows the name: it has expired, or the topic was made again. A new claim
-   * could not tell a resend for one.
+   * The topic no longer knows the name: it has expired, or the topic was made again or revived. A
+   * new claim could not tell a resend for one, and must not vouch for what was acknowledged before
+   * it.
    */
   private void claimAgain() {
     requireNonNull(named).dropClaim();
     pipelines.values().forEach(pipeline -> unrouted.addAll(pipeline.stop()));
     pipelines.clear();
-    if (unrouted.stream().anyMatch(PendingRecord::mayBeStored)) {
+    if (unrouted.stream().anyMatch(PendingRecord::mayBeStored) || named.hasAcknowledgedAhead()) {
       failUnrouted(lastSequence, FORGOTTEN);
     }
     locateSoon();

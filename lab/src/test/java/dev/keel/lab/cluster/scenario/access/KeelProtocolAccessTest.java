@@ -31,6 +31,7 @@ import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.record.RecordPacker;
 import dev.keel.protocol.search.SearchQuery;
 import dev.keel.protocol.search.SortKey;
+import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SequenceRules;
@@ -185,7 +186,9 @@ class KeelProtocolAccessTest {
         row(
             new TopicRequest.ClaimName(TOPIC, new ProducerId(2), 1, SequenceRules.DEFAULT),
             topic(PRODUCE)),
-        row(new TopicRequest.MarkStored(TOPIC, new ProducerId(2), 0, 1), topic(PRODUCE)),
+        row(
+            new TopicRequest.MarkStored(TOPIC, new ProducerId(2), new NameClaim(0, 1, 0), 1),
+            topic(PRODUCE)),
         row(new TopicRequest.Resolve(TOPIC, StartPosition.EARLIEST), topic(CONSUME)),
         row(new TopicRequest.SkipMissing(TOPIC, StepFunction.ZERO), topic(CONSUME)),
         row(new TopicRequest.CheckAcknowledged(TOPIC, NO_TOPIC, StepFunction.ZERO), topic(CONSUME)),

@@ -10,6 +10,7 @@ import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.Outcome;
 import dev.keel.common.TopicSettings;
+import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.result.Failure;
 import java.time.Duration;
@@ -67,6 +68,23 @@ class SkippedNumbersTest {
     }
 
     assertThat(stored()).containsExactlyInAnyOrderElementsOf(values);
+  }
+
+  @Test
+  void soMayOneThatWasSilentForHours() {
+    cluster.createTopic(TOPIC);
+    Producer producer = from(0);
+    cluster.await(producer.send(TOPIC, "a", "a0"));
+    // Hours pass quickly while no broker runs.
+    cluster.brokers().forEach(SimBroker::stop);
+    cluster.runFor(Duration.ofHours(3));
+    cluster.brokers().forEach(SimBroker::start);
+    cluster.publish(TOPIC, "a-other");
+    cluster.await(producer.send(TOPIC, "a", "a1"));
+
+    cluster.await(sendAlone(0, "a0"));
+
+    assertThat(stored()).containsExactly("a0", "a-other", "a1");
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.keel.client.Delivery;
 import dev.keel.client.GroupConsumer;
 import dev.keel.client.Page;
 import dev.keel.client.Producer;
+import dev.keel.client.ProducerOptions;
 import dev.keel.client.Start;
 import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.ClusterStatus;
@@ -178,6 +179,30 @@ class OfflineRangeTest {
     assertThat(cluster.readValues(topic, new Start.From(before.cursor()))).containsExactly("a4");
     assertThat(valuesOf(poll(member).records())).containsExactly("a4");
     assertThat(cluster.await(admin.describeGroup(GROUP)).lag().records()).isEqualTo(1);
+  }
+
+  /** The producer outlives the loss, and goes on in the revived range or in the other. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNamedProducersLostRecordIsNotCalledADuplicate(boolean inRevivedRange) {
+    ProducerOptions fromTheStart = ProducerOptions.DEFAULT.named("berth-7", 0);
+    Producer producer = cluster.client().producer(fromTheStart);
+    cluster.await(producer.send(topic, healthyKey, "first"));
+    publishWithoutTheSurvivor();
+    cluster.await(producer.send(topic, "a", "lost"));
+    lose(doomed);
+    cluster.await(admin.reviveTopic(topic));
+    cluster.await(producer.send(topic, inRevivedRange ? "a" : healthyKey, "later"));
+    producer.close();
+    cluster.runFor(A_WHILE);
+
+    var resent =
+        cluster.client().producer(fromTheStart.named("berth-7", 1)).send(topic, "a", "lost");
+
+    cluster.runUntil(resent::isDone);
+    assertThat(cluster.readValues(topic, Start.EARLIEST).contains("lost"))
+        .as("whether it is stored, as against acknowledged")
+        .isEqualTo(!resent.isCompletedExceptionally());
   }
 
   @Test
