@@ -3,6 +3,8 @@ package dev.keel.gateway.api;
 import dev.keel.client.Page;
 import dev.keel.client.Reader;
 import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -33,6 +35,19 @@ public record FetchLimits(int max, Duration maxWait, boolean skipExpired) {
   public CompletableFuture<Page> poll(Reader reader) {
     CompletableFuture<Done> placed =
         skipExpired ? reader.skipExpired() : CompletableFuture.completedFuture(Done.DONE);
-    return placed.thenCompose(done -> reader.poll(max, maxWait));
+    // A gap can be skipped only once it is reached, and a failed poll gives the caller no cursor.
+    return placed.thenCompose(
+        done ->
+            reader
+                .poll(max, maxWait)
+                .exceptionallyCompose(
+                    thrown ->
+                        skipExpired && isExpiry(thrown)
+                            ? poll(reader)
+                            : CompletableFuture.failedFuture(thrown)));
+  }
+
+  private static boolean isExpiry(Throwable thrown) {
+    return thrown instanceof KeelException failed && failed.code() == ErrorCode.CURSOR_EXPIRED;
   }
 }

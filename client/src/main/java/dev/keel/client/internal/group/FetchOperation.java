@@ -1,6 +1,7 @@
 package dev.keel.client.internal.group;
 
 import dev.keel.client.Delivery;
+import dev.keel.client.ReadRecord;
 import dev.keel.client.internal.read.PollDispatcher;
 import dev.keel.client.internal.read.RecordStreams;
 import dev.keel.client.internal.session.CancellableCallback;
@@ -183,10 +184,14 @@ final class FetchOperation {
     }
     checkLater();
     if (fetch.skipExpired()) {
-      dispatcher.skipExpired(done.delegateFailure(skipped -> poll(assignment)));
+      skipAndPoll(assignment);
     } else {
       poll(assignment);
     }
+  }
+
+  private void skipAndPoll(Assignment assignment) {
+    dispatcher.skipExpired(done.delegateFailure(skipped -> poll(assignment)));
   }
 
   private void poll(Assignment assignment) {
@@ -197,27 +202,35 @@ final class FetchOperation {
         fetch.max(),
         fetch.maxWait(),
         CancellableCallback.of(
-            done.delegateFailure(
-                records -> {
-                  DecodedCursor cursor =
-                      new DecodedCursor(
-                          dispatcher.positions(),
-                          DecodedCursor.Issuer.of(fetch.memberRef(), fetch.token().generation()));
-                  cursor.positions().forEach(acknowledged::add);
-                  Delivery delivery = new Delivery(records, cursor, assignment.isRevoking(), false);
-                  dispatcher
-                      .laggingIn(records)
-                      .ifPresent(
-                          topic ->
-                              session.call(
-                                  new ReportLag(fetch.memberRef().group(), topic),
-                                  Callback.ignore()));
-                  if (records.isEmpty()) {
-                    checkToken(false, same -> done.ok(delivery));
+            Callback.of(
+                records -> deliver(assignment, records),
+                failure -> {
+                  // A gap can be skipped only once it is reached, and a failure moves no cursor.
+                  if (fetch.skipExpired() && failure.code() == ErrorCode.CURSOR_EXPIRED) {
+                    skipAndPoll(assignment);
                   } else {
-                    done.ok(delivery);
+                    done.fail(failure);
                   }
                 })));
+  }
+
+  private void deliver(Assignment assignment, List<ReadRecord> records) {
+    DecodedCursor cursor =
+        new DecodedCursor(
+            dispatcher.positions(),
+            DecodedCursor.Issuer.of(fetch.memberRef(), fetch.token().generation()));
+    cursor.positions().forEach(acknowledged::add);
+    Delivery delivery = new Delivery(records, cursor, assignment.isRevoking(), false);
+    dispatcher
+        .laggingIn(records)
+        .ifPresent(
+            topic ->
+                session.call(new ReportLag(fetch.memberRef().group(), topic), Callback.ignore()));
+    if (records.isEmpty()) {
+      checkToken(false, same -> done.ok(delivery));
+    } else {
+      done.ok(delivery);
+    }
   }
 
   private void checkLater() {
