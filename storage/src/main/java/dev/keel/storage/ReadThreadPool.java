@@ -97,7 +97,7 @@ final class ReadThreadPool {
       return resultOf(search.apply(reader));
     } catch (UncheckedIOException e) {
       LOG.error("{}", e.getMessage());
-      return Result.refused(ErrorCode.MOVED, "This broker cannot open its files just now.");
+      return Result.refused(ErrorCode.UNAVAILABLE, "This broker cannot open its files just now.");
     }
   }
 }

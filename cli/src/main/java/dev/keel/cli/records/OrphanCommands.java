@@ -1,5 +1,8 @@
 package dev.keel.cli.records;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import dev.keel.cli.terminal.CommandException;
 import dev.keel.cli.terminal.ResultPrinter;
 import dev.keel.cli.terminal.ServerOption;
@@ -13,13 +16,14 @@ import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.common.Bytes;
 import dev.keel.common.NewRecord;
+import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.OrphanedTail;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,11 +46,17 @@ public final class OrphanCommands {
   void export(
       @Parameters(paramLabel = "TAIL", arity = "1..*", description = TAILS) List<String> names) {
     RecordPrinter printer = new RecordPrinter(output.isJson(), SignalHandler.watch());
+    long damaged = 0;
     try (InternalClient client = server.connect()) {
       for (OrphanedTail tail : find(client.clusterAdmin(), names)) {
-        read(client.clusterAdmin(), tail, records -> print(printer, records));
+        OrphanedRecords orphans = recordsOf(client.clusterAdmin(), List.of(tail));
+        while (orphans.findIntact()) {
+          orphans.readIntact(records -> print(printer, records));
+        }
+        damaged += orphans.damaged();
       }
     }
+    failIfAny(damaged);
   }
 
   @Command(
@@ -57,19 +67,27 @@ public final class OrphanCommands {
       footer = "  keel orphans republish arrivals/7/5d1c0a9be3f24c61")
   void republish(
       @Parameters(paramLabel = "TAIL", arity = "1..*", description = TAILS) List<String> names) {
-    Map<String, Long> recordsByProducer = new HashMap<>();
+    long count = 0;
+    long damaged = 0;
     try (InternalClient client = server.connect()) {
-      for (OrphanedTail tail : find(client.clusterAdmin(), names)) {
-        // The tails of one segment are prefixes of one sequence, so they share a producer.
-        String name = "orphans-" + tail.segment().number() + "-" + tail.from();
-        try (Producer producer = client.producer(ProducerOptions.DEFAULT.named(name, 0))) {
-          read(client.clusterAdmin(), tail, records -> publish(producer, records));
+      for (List<OrphanedTail> tails : byBeginning(find(client.clusterAdmin(), names))) {
+        OrphanedRecords orphans = recordsOf(client.clusterAdmin(), tails);
+        // A record always gets the same producer and number, so it is stored only once.
+        long beginning = orphans.position();
+        String name = "orphans-" + tails.getFirst().segment().number() + "-" + beginning;
+        while (orphans.findIntact()) {
+          long from = orphans.position();
+          try (Producer producer =
+              client.producer(ProducerOptions.DEFAULT.named(name, from - beginning))) {
+            orphans.readIntact(records -> publish(producer, records));
+          }
+          count += orphans.position() - from;
         }
-        recordsByProducer.merge(tail.topic() + "/" + name, tail.records(), Math::max);
+        damaged += orphans.damaged();
       }
     }
-    long count = recordsByProducer.values().stream().mapToLong(Long::longValue).sum();
     output.print(Map.of("count", count), "Stored " + ResultPrinter.count(count, "record") + ".");
+    failIfAny(damaged);
   }
 
   @Command(
@@ -88,11 +106,25 @@ public final class OrphanCommands {
         Map.of("discarded", records), "Discarded " + ResultPrinter.count(records, "record") + ".");
   }
 
-  private static void read(ClusterAdmin admin, OrphanedTail tail, Consumer<List<ReadRecord>> each) {
-    for (long from = tail.from(); from < tail.to(); ) {
-      List<ReadRecord> records = admin.readOrphans(tail, from).join();
-      each.accept(records);
-      from += records.size();
+  private static Collection<List<OrphanedTail>> byBeginning(List<OrphanedTail> tails) {
+    record Beginning(SegmentId segment, long position) {}
+    return tails.stream()
+        .collect(
+            groupingBy(
+                tail -> new Beginning(tail.segment(), tail.from()), LinkedHashMap::new, toList()))
+        .values();
+  }
+
+  private static OrphanedRecords recordsOf(ClusterAdmin admin, List<OrphanedTail> tails) {
+    return new OrphanedRecords(tails, (tail, from) -> admin.readOrphans(tail, from).join());
+  }
+
+  private static void failIfAny(long damaged) {
+    if (damaged > 0) {
+      throw new CommandException(
+          "Damage on the disk has cost "
+              + ResultPrinter.count(damaged, "record")
+              + ": all the others were read.");
     }
   }
 

@@ -184,7 +184,7 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   record CheckAcknowledged(TopicName topic, TopicId id, StepFunction positions)
       implements TopicRequest<Done> {}
 
-  /** Reads some of an orphaned tail, in whole batches. */
+  /** Reads some of an orphaned tail, in whole batches: none, if it is damaged at {@code from}. */
   @Tag(214)
   record ReadOrphans(OrphanedTail tail, long from)
       implements TopicRequest<DataRequest.ReadCopy.Batches> {

@@ -87,11 +87,20 @@ public final class OrphanAudit {
     context.topics().tails().holders().stream().filter(context::isUsable).forEach(this::audit);
   }
 
+  /** Gives no batch if the holder's copy is damaged there, which no retry would change. */
   public void read(ReadOrphans request, Callback<ReadCopy.Batches> done) {
     OrphanedTail tail = request.tail();
     if (context.topics().lists(tail)) {
       ReadCopy readCopy = new ReadCopy(tail.segment(), request.from(), tail.to(), READ_BYTES, true);
-      context.replicas().call(tail.holder(), readCopy, done);
+      Callback<ReadCopy.Batches> noneIfDamaged =
+          Callback.of(
+              done::ok,
+              failure ->
+                  done.complete(
+                      failure.code() == ErrorCode.MOVED
+                          ? Result.ok(new ReadCopy.Batches(List.of()))
+                          : Result.failed(failure)));
+      context.replicas().call(tail.holder(), readCopy, noneIfDamaged);
     } else {
       done.refuse(ErrorCode.CONFLICT, "The orphaned tail " + tail.name() + " has been discarded.");
     }

@@ -295,10 +295,9 @@ public final class ClusterAdmin {
   }
 
   /**
-   * Reads one or more records of an orphaned tail. Their positions have been used again, so their
-   * ids may also be those of other records.
+   * Reads the next records of an orphaned tail, or none if the record at {@code from} is damaged.
    *
-   * @param from {@link OrphanedTail#from}, plus the number of its records that have been read
+   * @param from {@link OrphanedTail#from}, plus the number of its records that have been passed
    */
   public CompletableFuture<List<ReadRecord>> readOrphans(OrphanedTail tail, long from) {
     requireNonNull(tail);
@@ -306,9 +305,7 @@ public final class ClusterAdmin {
         done ->
             session.call(
                 new TopicRequest.ReadOrphans(tail, from),
-                done.delegateFailure(
-                    read ->
-                        done.ok(unpack(tail.topic(), tail.segment().topic(), read.batches())))));
+                done.delegateFailure(read -> done.ok(unpack(tail, read.batches(), from)))));
   }
 
   /** Gives up an orphaned tail for good. */
@@ -465,15 +462,19 @@ public final class ClusterAdmin {
                         : Result.ok(Lag.NONE))));
   }
 
-  private static List<ReadRecord> unpack(TopicName topic, TopicId topicId, List<Batch> batches) {
+  private static List<ReadRecord> unpack(OrphanedTail tail, List<Batch> batches, long from) {
+    TopicId topicId = tail.segment().topic();
     List<ReadRecord> records = new ArrayList<>();
     for (Batch batch : batches) {
       RecordScanner scanner = new RecordScanner(batch.packedRecords());
       for (long position = batch.position(); scanner.next(); position++) {
+        if (position < from) {
+          continue; // After a read that failed, the next may begin inside a batch.
+        }
         RecordId id = new RecordId(topicId.value(), scanner.keyHash(), position);
         records.add(
             new ReadRecord(
-                topic.value(),
+                tail.topic().value(),
                 id,
                 batch.timestampMillis(),
                 scanner.key(),

@@ -1,0 +1,63 @@
+package dev.keel.cli.records;
+
+import dev.keel.client.ReadRecord;
+import dev.keel.protocol.topic.OrphanedTail;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/**
+ * Goes through the records that some tails of one segment hold between them. Those tails begin with
+ * the same records, so one may have what is damaged in another.
+ */
+final class OrphanedRecords {
+  private final List<OrphanedTail> tails;
+  private final BiFunction<OrphanedTail, Long, List<ReadRecord>> reader;
+  private final long end;
+  private long position;
+  private long damaged;
+
+  /** The tails must begin at one position. {@code reader} gives no record where one is damaged. */
+  OrphanedRecords(
+      List<OrphanedTail> tails, BiFunction<OrphanedTail, Long, List<ReadRecord>> reader) {
+    this.tails = tails;
+    this.reader = reader;
+    this.end = tails.stream().mapToLong(OrphanedTail::to).max().orElseThrow();
+    this.position = tails.getFirst().from();
+  }
+
+  long position() {
+    return position;
+  }
+
+  /** How many records it has passed that no tail can give. */
+  long damaged() {
+    return damaged;
+  }
+
+  /** Passes any damaged records, and says whether an intact one follows. */
+  boolean findIntact() {
+    while (position < end && next().isEmpty()) {
+      position++;
+      damaged++;
+    }
+    return position < end;
+  }
+
+  /** Reads on to the next damaged record, or the end. */
+  void readIntact(Consumer<List<ReadRecord>> each) {
+    for (List<ReadRecord> records = next(); !records.isEmpty(); records = next()) {
+      each.accept(records);
+      position += records.size();
+    }
+  }
+
+  private List<ReadRecord> next() {
+    return tails.stream()
+        .filter(tail -> position < tail.to())
+        .map(tail -> reader.apply(tail, position))
+        .filter(records -> !records.isEmpty())
+        .findFirst()
+        .orElse(List.of());
+  }
+}
