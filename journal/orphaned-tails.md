@@ -1,7 +1,7 @@
 # Orphaned tails
 
 **Problem.** A restored disk that no reachable peer has seen further on can give a short length to a seal. The replica that was away then returns with
-acknowledged records beyond the sealed end. Successors have used those positions again, so the records cannot go back into the log. They
+acknowledged records beyond the sealed end. Successors hold later records by then, so the records cannot go back into the log. They
 lay unseen until retention came, or were deleted at once if the segment had been sealed empty. But nearly every failed writer also
 returns with such a tail, which nobody acknowledged and which must raise no alarm.
 
@@ -20,10 +20,10 @@ No rival was built. These were reasoned through:
 ## What it gets wrong
 
 - **A tail is dropped** if no broker has a mark that shows the rollback: the backup lacks only the last second before the holder crashed, or a writer's last flush. The disks are then the same as
-  after a plain failure of the writer. Only one more fsync before each acknowledgment could tell the two apart.
-- **A false alarm** comes if a witness restarts five times or more between its fence and the audit, the holder hears one of those later boots, and the witness is then lost before the audit.
+  after a plain failure of the writer. Only one more fsync before each acknowledgment could tell the two apart ([116](bugs/116-tail-of-the-last-second.md)).
+- **A false alarm** comes if a witness restarts five times or more between its fence and the audit, the holder hears one of those later boots, and the witness is then lost before the audit. So it does if the holder was away for five restarts before the fence.
 - **After `keel topic revive`** there are no witnesses. So every tail is reported, even one that nobody acknowledged, and once for each holder.
-- **A listed tail may end with records that were resent**, and so are in the topic too. A batch keeps only its last sequence number, so they cannot be matched.
+- **A listed tail may end with records that were resent**, and so are in the topic too. A batch keeps only its last sequence number, so they cannot be matched ([114](bugs/114-resent-records-in-a-tail.md)).
 - **The entries of a disk that never returns stay** until their topics are deleted: one for each segment that was fenced without it.
 - A rollback also takes back Raft entries. Nothing here recovers those.
 

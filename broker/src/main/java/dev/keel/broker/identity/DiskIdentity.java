@@ -32,7 +32,7 @@ public record DiskIdentity(
   static final SingleRecordFile<DiskIdentity> FILE =
       new SingleRecordFile<>("identity", 3, Codec.of(DiskIdentity.class));
 
-  private static final int RECENT_BOOTS = 4;
+  private static final int ANNOUNCED_BOOTS = 4;
 
   static DiskIdentity fresh(BrokerId broker, @Nullable ClusterMap map, RandomGenerator random) {
     return new DiskIdentity(
@@ -58,11 +58,18 @@ public record DiskIdentity(
     return history().isBehind(seen);
   }
 
+  /** The ends of the boots that each connection begins with. */
+  List<FlushWatermark> announcedBoots() {
+    return lastBoots(ANNOUNCED_BOOTS);
+  }
+
+  /** One boot more than is announced, so a peer that was away for them all lacks the first. */
   public BootHistory recentBoots() {
-    return new BootHistory(
-        disk,
-        boot,
-        List.copyOf(past.subList(Math.max(0, past.size() - RECENT_BOOTS), past.size())));
+    return new BootHistory(disk, boot, lastBoots(ANNOUNCED_BOOTS + 1));
+  }
+
+  private List<FlushWatermark> lastBoots(int count) {
+    return List.copyOf(past.subList(Math.max(0, past.size() - count), past.size()));
   }
 
   public DiskIdentity with(ClusterMap newMap) {

@@ -42,7 +42,7 @@ final class LoopWatermarkExchange implements WatermarkExchange {
 
   @Override
   public List<FlushWatermark> earlier() {
-    return identity.recentBoots().past();
+    return identity.announcedBoots();
   }
 
   /** From now on, the watermark that is sent is at least this many units. */

@@ -10,14 +10,31 @@ import java.util.List;
  * @param past the flush watermark at the end of each of the last few before it, oldest first
  */
 public record BootHistory(DiskId disk, Boot boot, List<FlushWatermark> past) {
-  /** Whether the disk still had all the writes that a peer saw flushed. */
-  public boolean covers(FlushWatermark seen) {
+  /**
+   * Whether the disk still had all the writes that a peer had seen flushed by then. If the peer was
+   * away for all of these boots, a rollback may lie before them, hidden by what was written since.
+   *
+   * @param seen in the order in which the peer heard the boots
+   */
+  public boolean coversAll(List<FlushWatermark> seen) {
+    List<FlushWatermark> earlier =
+        seen.stream().takeWhile(mark -> !mark.boot().equals(boot)).toList();
+    boolean missedAll =
+        earlier.stream().anyMatch(this::isOlderThanAll)
+            && earlier.stream().noneMatch(mark -> mark.boot().equals(past.getFirst().boot()));
+    return !missedAll && earlier.stream().allMatch(this::covers);
+  }
+
+  private boolean isOlderThanAll(FlushWatermark seen) {
+    return !past.isEmpty() && past.getFirst().boot().isAfter(seen.boot());
+  }
+
+  private boolean covers(FlushWatermark seen) {
     if (seen.boot().equals(boot)) {
       return true;
     }
-    boolean isOlderThanAll = !past.isEmpty() && past.getFirst().boot().isAfter(seen.boot());
     return past.stream()
-        .filter(end -> end.boot().equals(seen.boot()) || isOlderThanAll)
+        .filter(end -> end.boot().equals(seen.boot()) || isOlderThanAll(seen))
         .limit(1)
         .anyMatch(end -> end.units() >= seen.units());
   }

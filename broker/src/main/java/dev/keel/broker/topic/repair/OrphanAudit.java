@@ -175,11 +175,7 @@ public final class OrphanAudit {
         witness,
         done.delegateFailure(
             seen -> {
-              // The boots that the holder heard after the witness's own came after the seal.
-              boolean covered =
-                  seen.stream()
-                      .takeWhile(mark -> !mark.boot().equals(witness.boot()))
-                      .allMatch(witness::covers);
+              boolean covered = witness.coversAll(seen);
               boolean lost = !context.map().isServing(witness.disk());
               if (covered && lost) {
                 askEveryBroker(witness, done);

@@ -20,14 +20,17 @@ import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.ClusterRequest.GetWatermarks;
 import dev.keel.protocol.wire.DataRequest.CheckWatermarks;
+import dev.keel.protocol.wire.DataRequest.Fence;
 import dev.keel.protocol.wire.DataRequest.MeasureCopies;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.simulator.Drive;
+import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +55,8 @@ class OrphanedTailTest {
 
     assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsExactly("a1", "a4");
     assertThat(export(tail)).containsExactly("a2", "a3");
+    assertThat(SimCluster.valuesOf(cluster.await(cluster.admin().readOrphans(tail, tail.to() - 1))))
+        .containsExactly("a3");
     cluster.await(cluster.admin().discardOrphans(tail));
     assertThat(status().orphanedTails()).isEmpty();
     assertThat(cluster.awaitFailure(cluster.admin().readOrphans(tail, tail.from())).code())
@@ -146,6 +151,76 @@ class OrphanedTailTest {
     OrphanedTail tail =
         cluster.awaitStatus(status -> !status.orphanedTails().isEmpty()).orphanedTails().getFirst();
     assertThat(export(tail)).containsExactly("a2");
+  }
+
+  /** The writer had not yet saved the watermark that came with the acknowledgment. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 0})
+  @ExpectedToFail(bug = 116, with = "the listed tails", cases = 2)
+  void andThoughTheirHolderCrashedAtOnce(int millisToLive) {
+    sealWithoutTheWriter(() -> cluster.runFor(Duration.ofMillis(millisToLive)), "a2");
+
+    writer.start();
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(status().orphanedTails()).as("the listed tails").hasSize(1);
+  }
+
+  /** The first run is the control: the writer has died before the record is sent. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedToFail(bug = 114, with = "the records to republish", cases = 2)
+  void aRecordThatItsProducerResentIsNotAmongThem(boolean reachesTheWriter) {
+    var producer = cluster.client().producer();
+    sealWithoutTheWriter(
+        () -> {
+          cluster.await(producer.send("arrivals", "a", "a3"));
+          cluster.runFor(Duration.ofSeconds(1));
+          follower.machine().pause();
+          if (!reachesTheWriter) {
+            writer.machine().kill();
+          }
+          var unused = producer.send("arrivals", "a", "resent");
+          cluster.runFor(Duration.ofMillis(100));
+        },
+        "a2");
+
+    writer.start();
+
+    OrphanedTail tail =
+        cluster.awaitStatus(status -> !status.orphanedTails().isEmpty()).orphanedTails().getFirst();
+    assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsOnlyOnce("resent");
+    assertThat(export(tail)).as("the records to republish").containsExactly("a2", "a3");
+  }
+
+  /** A seal records only the last few boots of a witness, and this one writes more in each. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4, 5, 6})
+  void andThoughTheRestoredDiskRestartsOftenBeforeTheSeal(int restarts) {
+    rollBackTheFollower(this::letWatermarksBeSaved, "a2");
+    AtomicInteger left = new AtomicInteger(restarts);
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              if (left.get() > 0
+                  && Frame.CODEC.decode(sent.frame()) instanceof Frame.Call call
+                  && call.request() instanceof Fence) {
+                sent.hold(Duration.ofHours(1));
+              }
+            });
+    for (; left.get() > 0; left.decrementAndGet()) {
+      cluster.runFor(WHILE);
+      cluster.createTopic("other-" + left);
+      follower.restart();
+    }
+    cluster.awaitStatus(ClusterStatus::isServing);
+    cluster.publish("arrivals", "a4");
+
+    writer.start();
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(status().orphanedTails()).hasSize(1);
   }
 
   @Test
@@ -345,17 +420,29 @@ class OrphanedTailTest {
 
   /** The follower acknowledges the values, is restored from before them, and helps to seal. */
   private void sealWithoutTheWriter(String... values) {
+    sealWithoutTheWriter(this::letWatermarksBeSaved, values);
+  }
+
+  private void sealWithoutTheWriter(Runnable beforeTheCrash, String... values) {
+    rollBackTheFollower(beforeTheCrash, values);
+    cluster.awaitStatus(ClusterStatus::isServing);
+    cluster.publish("arrivals", "a4");
+  }
+
+  private void rollBackTheFollower(Runnable beforeTheCrash, String... values) {
     bystander.machine().kill();
     cluster.runFor(WHILE);
     Drive.Copy backup = follower.machine().drive().copy();
     cluster.publish("arrivals", values);
-    cluster.runFor(Duration.ofSeconds(1));
+    beforeTheCrash.run();
     writer.machine().kill();
     follower.machine().drive().restore(backup);
     follower.start();
     bystander.start();
-    cluster.awaitStatus(ClusterStatus::isServing);
-    cluster.publish("arrivals", "a4");
+  }
+
+  private void letWatermarksBeSaved() {
+    cluster.runFor(Duration.ofSeconds(1));
   }
 
   private OrphanedTail sealOutByRollback(String... values) {
