@@ -5,8 +5,8 @@
 **Cause:** `ClaimName` names its topic, but not the topic's id. A gateway had claimed number 12 in an earlier topic of that name, at a leader that was paused and cut off, and had then succeeded elsewhere.
 By the timing, TCP delivered the first copy 27 s later, when that broker led again. It raised the name's floor over numbers that the producer had yet to send, and a floor lasts as long as the name. [Bug 25](25-late-join.md) was the same for joins.
 
-**Open:** No fix has been tried. The claim could quote the id of a topic that its client has just looked up, as `SequenceRules.topic` allows.
+**Fix:** A claim must quote its topic's id, which the producer asks for first (`IdentifyTopic`) unless its caller gave one. Kafka's names outlive their topic, so their claims need none.
 
-**Test:** `LateClaimTest`, expected to fail. In its control the claim arrives before the deletion.
+**Test:** `LateClaimTest`. In its control the claim arrives before the deletion.
 
-**Cost:** None.
+**Cost:** A new request, and a round trip to the vnode when a named Java producer or HTTP request begins.

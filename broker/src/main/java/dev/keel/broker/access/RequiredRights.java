@@ -104,6 +104,7 @@ final class RequiredRights {
     return switch (request) {
       case TopicRequest.Locate locate ->
           new Requirement.Either(on(topic, PRODUCE), on(topic, CONSUME));
+      case TopicRequest.IdentifyTopic beforeClaim -> Requirement.of(on(topic, PRODUCE));
       case TopicRequest.ClaimName claim -> Requirement.of(on(topic, PRODUCE));
       case TopicRequest.MarkStored mark -> Requirement.of(on(topic, PRODUCE));
       case TopicRequest.Resolve resolve -> Requirement.of(on(topic, CONSUME));

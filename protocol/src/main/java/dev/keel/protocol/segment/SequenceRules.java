@@ -1,5 +1,7 @@
 package dev.keel.protocol.segment;
 
+import dev.keel.common.ErrorCode;
+import dev.keel.protocol.result.Failure;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,4 +15,16 @@ import org.jspecify.annotations.Nullable;
  */
 public record SequenceRules(boolean maySkip, @Nullable TopicId topic, boolean outlivesTopic) {
   public static final SequenceRules DEFAULT = new SequenceRules(true, null, false);
+
+  public static final Failure TOPIC_REMADE =
+      Failure.refused(ErrorCode.CONFLICT, "The topic has been deleted and made again.");
+
+  /** A claim that the network has held up must not raise a floor in a later topic of that name. */
+  public boolean lacksTopic() {
+    return topic == null && !outlivesTopic;
+  }
+
+  public SequenceRules in(TopicId quoted) {
+    return new SequenceRules(maySkip, quoted, outlivesTopic);
+  }
 }

@@ -140,6 +140,12 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
         ProducerHistory history) {}
   }
 
+  /** Gives the id that a {@link ClaimName} quotes. */
+  @Tag(262)
+  record IdentifyTopic(TopicName topic) implements TopicRequest<IdentifyTopic.Identity> {
+    public record Identity(TopicId id) {}
+  }
+
   /**
    * A named producer begins to send. It fails with {@code CONFLICT} if {@code first} is below the
    * name's floor, or if there is no room for a new name.

@@ -9,6 +9,7 @@ import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.NameClaim;
+import dev.keel.protocol.segment.SequenceRules;
 import dev.keel.protocol.wire.TopicRequest.ClaimName;
 import dev.keel.protocol.wire.TopicRequest.MarkStored;
 
@@ -26,8 +27,10 @@ final class NameClaims {
     Result<NameClaim> answer = topic.producers().answerWithoutChange(request);
     if (request.first() < 1 || request.first() > MAX_SEQUENCE) {
       done.refuse(ErrorCode.BAD_REQUEST, "The sequence number is out of range.");
+    } else if (request.rules().lacksTopic()) {
+      done.refuse(ErrorCode.BAD_REQUEST, "The claim must quote its topic's id.");
     } else if (request.rules().topic() != null && !topic.id().equals(request.rules().topic())) {
-      done.refuse(ErrorCode.CONFLICT, "The topic has been deleted and made again.");
+      done.fail(SequenceRules.TOPIC_REMADE);
     } else if (answer != null) {
       done.complete(answer);
     } else {

@@ -291,6 +291,12 @@ public final class TopicLeader {
       case ReadOrphans read -> orphans.read(read, read.replyTo(done));
       case DiscardOrphans discard -> orphans.discard(discard.tail(), discard.replyTo(done));
       case Locate locate -> locator.locate(locate, locate.replyTo(done));
+      case TopicRequest.IdentifyTopic identify ->
+          withTopic(
+              identify.topic(),
+              done,
+              topic ->
+                  identify.replyTo(done).ok(new TopicRequest.IdentifyTopic.Identity(topic.id())));
       case TopicRequest.ClaimName claim ->
           withTopic(claim.topic(), done, topic -> names.claim(topic, claim, claim.replyTo(done)));
       case TopicRequest.MarkStored mark -> names.markStored(mark, mark.replyTo(done));

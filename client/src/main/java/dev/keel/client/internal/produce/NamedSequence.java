@@ -4,6 +4,7 @@ import dev.keel.client.internal.session.ClientSession;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.ProducerHistory;
@@ -11,6 +12,7 @@ import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SequenceRules;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.TopicRequest.ClaimName;
+import dev.keel.protocol.wire.TopicRequest.IdentifyTopic;
 import dev.keel.protocol.wire.TopicRequest.MarkStored;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -80,9 +82,28 @@ final class NamedSequence {
   }
 
   void claim(Duration limit, Callback<Done> done) {
+    if (!rules.lacksTopic()) {
+      claimBy(rules, limit, done);
+      return;
+    }
+    Callback<Done> claimed = Callback.of(done::ok, failure -> done.fail(retriedIfRemade(failure)));
+    session.call(
+        new IdentifyTopic(topic),
+        limit,
+        done.delegateFailure(found -> claimBy(rules.in(found.id()), limit, claimed)));
+  }
+
+  /** The producer chose no topic, so it may follow one that was made again just now. */
+  private static Failure retriedIfRemade(Failure failure) {
+    return failure.message().equals(SequenceRules.TOPIC_REMADE.message())
+        ? Failure.refused(ErrorCode.UNAVAILABLE, failure.message())
+        : failure;
+  }
+
+  private void claimBy(SequenceRules quoting, Duration limit, Callback<Done> done) {
     long first = storedBelow;
     session.call(
-        new ClaimName(topic, name, first, rules),
+        new ClaimName(topic, name, first, quoting),
         limit,
         done.delegateFailure(
             granted -> {

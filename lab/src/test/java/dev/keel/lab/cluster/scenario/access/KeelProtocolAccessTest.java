@@ -183,6 +183,7 @@ class KeelProtocolAccessTest {
                     .call(
                         new TopicRequest.Locate(
                             TOPIC, null, StepFunction.ZERO, List.of(segment.id())))),
+        row(new TopicRequest.IdentifyTopic(TOPIC), topic(PRODUCE)),
         row(
             new TopicRequest.ClaimName(TOPIC, new ProducerId(2), 1, SequenceRules.DEFAULT),
             topic(PRODUCE)),

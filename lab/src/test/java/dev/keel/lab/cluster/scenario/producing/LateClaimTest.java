@@ -8,7 +8,6 @@ import dev.keel.client.Start;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +22,6 @@ class LateClaimTest {
   /** In the control, the claim arrives before the deletion. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedToFail(bug = 123, with = "the new topic's second record", cases = 2)
   void itDoesNotStopTheNameInTheNewTopic(boolean late) {
     cluster.createTopic(TOPIC);
     SimClient cutOff = cluster.newClient();
