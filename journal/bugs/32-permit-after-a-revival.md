@@ -6,6 +6,8 @@
 
 **Fix:** No follower is excluded any more ([45](45-offline-range-stops-groups.md)). If all three replicas were frozen there is no fence at all, so a broker also drops every permit when its data loop wakes from a stall of 5 s. That case alone rests on a clock, and on the operator's word.
 
+The first fix missed three replicas that were cut off together and never stalled: after the partition healed, the old permit gave out a new record. A broker now also drops every permit when it returns from a minority.
+
 **Test:** `RevivedPermitTest`.
 
-**Cost:** One confirmation for each stream after such a stall.
+**Cost:** One confirmation for each stream after such a stall or partition.

@@ -150,6 +150,9 @@ final class DataPlane implements RpcHandler {
   }
 
   void update(ClusterView next) {
+    if (view != null && view.inMinority() && !next.inMinority()) {
+      subscriptions.dropAllPermits();
+    }
     view = next;
     router.update(next);
     watcher.update(next.map());

@@ -69,7 +69,7 @@ final class Permits {
         TICK,
         () -> {
           if (hasStalled()) {
-            byGroup.keySet().forEach(this::drop);
+            dropAll();
           }
           lastTickNanos = loop.nanoTime();
         });
@@ -91,9 +91,13 @@ final class Permits {
   }
 
   /**
-   * A range whose replicas were all frozen may have been revived with no fence, by an operator who
-   * took them for lost. Only the stall itself can tell this broker of that.
+   * For a broker that has been frozen or cut off. If a range's other replicas were too, it may have
+   * been revived with no fence, by an operator who took them all for lost.
    */
+  void dropAll() {
+    byGroup.keySet().forEach(this::drop);
+  }
+
   private boolean hasStalled() {
     return loop.nanoTime() - lastTickNanos >= STALL_NANOS;
   }

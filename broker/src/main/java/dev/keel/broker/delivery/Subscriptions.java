@@ -87,6 +87,10 @@ public final class Subscriptions {
     done.ok(Done.DONE);
   }
 
+  public void dropAllPermits() {
+    permits.dropAll();
+  }
+
   /** Ends a connection's streams, and tells the client why. */
   public void endAll(ServerConnection caller, Failure failure) {
     ConnectionSubscriptions streams = byConnection.get(caller);
