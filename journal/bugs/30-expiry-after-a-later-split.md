@@ -6,6 +6,8 @@
 
 **Fix:** The question is no longer asked. A topic notes each range that is first split after a deletion (`SharedFloor`), and a group whose committed cursor is below that floor keeps the range's parts with one member. That member has really missed a record. Within 10 s of its skipping and committing, the parts are shared out.
 
-**Test:** `FalseExpiryAfterSplitTest`, which gains that skip and commit.
+A topic also kept only its first 4,096 boundaries, so a range that began at a later one shared a step of the floor with its neighbour. It now keeps them all, and beyond that number refuses to split a narrow range in a new place.
 
-**Cost:** The keys of a half that lost nothing wait for the skip too, as they did. A topic's snapshot and its layout have a new field. A topic whose ranges have begun at over 4,096 hashes can still get a false expiry.
+**Test:** `FalseExpiryAfterSplitTest`, which gains that skip and commit, and `TopicBoundariesTest`.
+
+**Cost:** The keys of a half that lost nothing wait for the skip too, as they did. A topic's snapshot and its layout have a new field. Once a topic's ranges have begun at 4,096 hashes, a hot range of 1/1,024 of the keys or less may stay whole.

@@ -80,7 +80,9 @@ public final class AutoSplitMerge {
             range ->
                 range.sealing() == null || range.sealing().equals(SealPlan.roll(range.keys())))) {
       SplitMergePolicy.decide(
-              rangeStats, loadHistory.demand(topic.settings().minRanges(), brokers, round))
+              rangeStats,
+              loadHistory.demand(topic.settings().minRanges(), brokers, round),
+              topic::canSplit)
           .forEach(
               plan ->
                   sealer.replace(

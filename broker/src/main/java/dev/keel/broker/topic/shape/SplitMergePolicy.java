@@ -6,6 +6,7 @@ import dev.keel.protocol.keys.KeyRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -49,13 +50,16 @@ public final class SplitMergePolicy {
 
   private SplitMergePolicy() {}
 
-  public static List<SealPlan> decide(List<RangeStats> ranges, Demand demand) {
-    List<SealPlan> splits = splits(ranges, demand);
+  public static List<SealPlan> decide(
+      List<RangeStats> ranges, Demand demand, Predicate<KeyRange> canSplit) {
+    List<SealPlan> splits = splits(ranges, demand, canSplit);
     return splits.isEmpty() ? merges(ranges, demand) : splits;
   }
 
-  private static List<SealPlan> splits(List<RangeStats> ranges, Demand demand) {
-    List<RangeStats> divisible = ranges.stream().filter(range -> range.keys().width() > 1).toList();
+  private static List<SealPlan> splits(
+      List<RangeStats> ranges, Demand demand, Predicate<KeyRange> canSplit) {
+    List<RangeStats> divisible =
+        ranges.stream().filter(range -> canSplit.test(range.keys())).toList();
     Comparator<RangeStats> widest = Comparator.comparingLong(range -> -range.keys().width());
     Comparator<RangeStats> busiest =
         Comparator.<RangeStats>comparingLong(range -> -range.recordsPerSecond())

@@ -95,12 +95,20 @@ public final class Topic {
     return floor;
   }
 
-  /**
-   * The key hashes at which any range has ever begun, so those at which a cursor may step. Only the
-   * first {@link #MAX_BOUNDARIES} are kept.
-   */
+  /** The key hashes at which any range has ever begun, so those at which a cursor may step. */
   public NavigableSet<Long> boundaries() {
     return Collections.unmodifiableNavigableSet(boundaries);
+  }
+
+  /**
+   * The floor needs a step at every boundary, so their number is limited. Beyond the limit a range
+   * splits only where one has before, or if the topic could not be cut evenly without it.
+   */
+  public boolean canSplit(KeyRange range) {
+    return range.width() > 1
+        && (boundaries.size() < MAX_BOUNDARIES
+            || range.width() > KeyRange.SPACE / TopicSettings.MAX_RANGES
+            || boundaries.contains(range.halves().getLast().from()));
   }
 
   public SealedSegmentIndex sealedSegments() {
@@ -249,9 +257,7 @@ public final class Topic {
     ending.clear();
     for (int i = 0; i < plan.successors().size(); i++) {
       KeyRange keys = plan.successors().get(i);
-      if (boundaries.size() < MAX_BOUNDARIES
-          && boundaries.add(keys.from())
-          && floor.at(keys.from()) > 0) {
+      if (boundaries.add(keys.from()) && floor.at(keys.from()) > 0) {
         sharedFloors.add(new SharedFloor(plan.keys(), floor.at(keys.from())));
       }
       Segment segment =

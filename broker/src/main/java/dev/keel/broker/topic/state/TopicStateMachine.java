@@ -261,6 +261,11 @@ public final class TopicStateMachine {
       return Result.refused(
           ErrorCode.CONFLICT, "A topic may have at most " + TopicSettings.MAX_RANGES + " ranges.");
     }
+    if (change > 0 && !topic.canSplit(plan.keys())) {
+      return Result.refused(
+          ErrorCode.CONFLICT,
+          "The topic has been split in too many places for so narrow a range to be split in a new one.");
+    }
     if (change < 0
         && !plan.equals(SealPlan.DELETE)
         && rangesOnceSealed(topic) + change < topic.settings().minRanges()) {

@@ -14,8 +14,8 @@ class SplitMergePolicyTest {
 
   @Test
   void aRangeSplitsOnlyOnceItsLoadHasLasted() {
-    assertThat(SplitMergePolicy.decide(List.of(hotFor(KeyRange.ALL, 2)), NOTHING)).isEmpty();
-    assertThat(SplitMergePolicy.decide(List.of(hotFor(KeyRange.ALL, 3)), NOTHING))
+    assertThat(decide(List.of(hotFor(KeyRange.ALL, 2)), NOTHING)).isEmpty();
+    assertThat(decide(List.of(hotFor(KeyRange.ALL, 3)), NOTHING))
         .containsExactly(SealPlan.split(KeyRange.ALL));
   }
 
@@ -23,7 +23,7 @@ class SplitMergePolicyTest {
   void loadSplitsStopWhenEveryBrokerHasSeveralRanges() {
     var ranges = KeyRange.cut(11).stream().map(keys -> hotFor(keys, 9)).toList();
 
-    assertThat(SplitMergePolicy.decide(ranges, NOTHING)).hasSize(1);
+    assertThat(decide(ranges, NOTHING)).hasSize(1);
   }
 
   @Test
@@ -35,17 +35,16 @@ class SplitMergePolicyTest {
             quiet(QUARTERS.get(2)),
             quiet(QUARTERS.get(3)));
 
-    assertThat(SplitMergePolicy.decide(ranges, NOTHING))
-        .containsExactly(SealPlan.merge(QUARTERS.get(3).parent()));
+    assertThat(decide(ranges, NOTHING)).containsExactly(SealPlan.merge(QUARTERS.get(3).parent()));
   }
 
   @Test
   void mergesLeaveEnoughForTheMinimumAndForTheMembers() {
     var ranges = QUARTERS.stream().map(SplitMergePolicyTest::quiet).toList();
 
-    assertThat(SplitMergePolicy.decide(ranges, new SplitMergePolicy.Demand(3, 0, 0, 3)))
+    assertThat(decide(ranges, new SplitMergePolicy.Demand(3, 0, 0, 3)))
         .containsExactly(SealPlan.merge(LEFT));
-    assertThat(SplitMergePolicy.decide(ranges, new SplitMergePolicy.Demand(1, 4, 0, 3))).isEmpty();
+    assertThat(decide(ranges, new SplitMergePolicy.Demand(1, 4, 0, 3))).isEmpty();
   }
 
   @Test
@@ -53,10 +52,22 @@ class SplitMergePolicyTest {
     var oneKey = new SplitMergePolicy.RangeStats(LEFT, 60, 0, 0, 9000, true);
     var right = KeyRange.ALL.halves().getLast();
 
-    assertThat(
-            SplitMergePolicy.decide(
-                List.of(oneKey, quiet(right)), new SplitMergePolicy.Demand(1, 8, 8, 3)))
+    assertThat(decide(List.of(oneKey, quiet(right)), new SplitMergePolicy.Demand(1, 8, 8, 3)))
         .containsExactly(SealPlan.split(right));
+  }
+
+  @Test
+  void aRangeThatMayNotSplitIsPassedOver() {
+    List<SplitMergePolicy.RangeStats> ranges = QUARTERS.stream().map(keys -> quiet(keys)).toList();
+    var oneMore = new SplitMergePolicy.Demand(5, 0, 0, 3);
+
+    assertThat(SplitMergePolicy.decide(ranges, oneMore, QUARTERS.getLast()::equals))
+        .containsExactly(SealPlan.split(QUARTERS.getLast()));
+  }
+
+  private static List<SealPlan> decide(
+      List<SplitMergePolicy.RangeStats> ranges, SplitMergePolicy.Demand demand) {
+    return SplitMergePolicy.decide(ranges, demand, keys -> true);
   }
 
   private static SplitMergePolicy.RangeStats hotFor(KeyRange keys, int seconds) {
