@@ -4,8 +4,18 @@
 
 **Cause:** A vnode limited its groups, and a cursor its steps, but nothing limited their product. Commits, handovers and the layouts of wide topics could grow the same way.
 
-**Fix:** `GroupBudget` estimates the heap that a vnode's groups take, and is checked when an entry is applied. It replaces the limit of 50,000 groups. New groups get only half of the 16 MiB, so that those that exist can go on.
+**Fix:** `GroupBudget` estimates the heap that a vnode's groups take, and is checked when an entry is applied. It replaces the limit of 50,000 groups. New groups get only three quarters of it, so that those that exist can go on.
 
-**Test:** `GroupBudgetTest`, which applies the entries of each kind, and `HugeCursorTest`. They replace `FineCursorsIT`.
+The first budget had four holes:
 
-**Cost:** A vnode holds about 7,000 small groups, so 64 vnodes hold 450,000. The budget is shared: a tenant that fills it keeps others from making groups there, until its own are deleted. A broker needs heap for 16 MiB and a snapshot for each vnode that it holds.
+- It was 16 MiB whatever the heap and the number of vnodes, so `FineCursorsIT` still killed its brokers of 512 MiB. The coordinator now lowers it, by a Raft entry, until a broker's vnodes have a quarter of the heap.
+- Old handovers could fill the share of new groups: after 16 restarts of their members, 2,500 groups left room for two more. Handovers now give way earlier than new groups do.
+- Once it was full, a group whose topic split could never commit again. A group now pays for spare steps with its layout.
+- A layout's shared floors were not checked, and could take it half as far again.
+
+**Test:** `FineCursorsIT`, `GroupBudgetTest`, which applies the entries of each kind, and `HugeCursorTest`.
+
+**Cost:** A vnode of 16 MiB holds about 8,000 small groups, so 64 vnodes hold 500,000. The budget is shared: a tenant that fills it keeps others from making groups there, or even adding members, until its own are deleted. A broker with a smaller heap than its peers' is not protected. There is a new Raft command, and a new item in the snapshot.
+
+The [limits on requests in progress](../../docs/overload.md) are still fixed, and suit the usual heap. With a variant of `FineCursorsIT` that does not wait for its joins' answers,
+two brokers of 512 MiB ran out of memory, probably for that reason. They started again and stayed up.

@@ -50,6 +50,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,7 +87,8 @@ public final class Coordinator {
       CommitLinger commitLinger,
       VnodeEventLog events,
       BooleanSupplier inMinority,
-      BooleanSupplier isFullForMetadata) {
+      BooleanSupplier isFullForMetadata,
+      LongSupplier budgetBytes) {
     this.self = self;
     this.brokerName = brokerName;
     this.leadership = leadership;
@@ -119,6 +121,7 @@ public final class Coordinator {
                     expirer.tick();
                     replicatedTimeouts.replicateChanges();
                     rebalances.resume();
+                    proposer.setBudget(budgetBytes.getAsLong());
                   }
                 }),
             loop.every(LoadReportTimings.GROUP_SIZE_PERIOD, layoutTracker::reportUse),

@@ -18,6 +18,7 @@ final class GroupCommandProposer {
   private final GroupStateMachine groups;
   private final SessionTimeouts sessionTimeouts;
   private final BooleanSupplier inMinority;
+  private boolean settingBudget;
 
   GroupCommandProposer(
       Leadership<GroupCommand, Done> leadership,
@@ -42,6 +43,14 @@ final class GroupCommandProposer {
               updateSessions(command);
               done.ok(applied);
             }));
+  }
+
+  /** Proposes the budget, unless the vnode has it already or one is on its way. */
+  void setBudget(long bytes) {
+    if (!settingBudget && bytes != groups.budgetBytes()) {
+      settingBudget = true;
+      propose(new GroupCommand.SetBudget(bytes), result -> settingBudget = false);
+    }
   }
 
   private void updateSessions(GroupCommand applied) {

@@ -8,11 +8,16 @@ package dev.keel.broker.limits;
  * @param segmentsPerPage how many make up one chunk of a snapshot
  * @param minBytesBetweenSnapshots how large a Raft log grows before its size alone causes a
  *     snapshot
+ * @param heapBytes the most that the broker's heap may grow to
  */
 public record MetadataSettings(
-    int segmentsPerBlock, int segmentsPerPage, long minBytesBetweenSnapshots) {
-  public static final MetadataSettings DEFAULT = new MetadataSettings(64, 4_096, 1 << 20);
+    int segmentsPerBlock, int segmentsPerPage, long minBytesBetweenSnapshots, long heapBytes) {
+  public static final MetadataSettings DEFAULT = new MetadataSettings(64, 4_096, 1 << 20, 4L << 30);
 
   /** For tests: a few seals fill a page, and a few dozen commands cause a snapshot. */
-  public static final MetadataSettings TINY = new MetadataSettings(2, 6, 2 << 10);
+  public static final MetadataSettings TINY = new MetadataSettings(2, 6, 2 << 10, 4L << 30);
+
+  public MetadataSettings withHeapBytes(long bytes) {
+    return new MetadataSettings(segmentsPerBlock, segmentsPerPage, minBytesBetweenSnapshots, bytes);
+  }
 }

@@ -1,6 +1,7 @@
 package dev.keel.broker.vnode;
 
 import dev.keel.broker.group.Coordinator;
+import dev.keel.broker.group.state.GroupBudget;
 import dev.keel.broker.group.state.GroupStateMachine;
 import dev.keel.broker.monitoring.GroupLagSampler;
 import dev.keel.broker.raft.RaftHost;
@@ -13,6 +14,7 @@ import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicStateMachine;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Term;
@@ -122,7 +124,14 @@ final class VnodeLeader {
             context.commitLinger(),
             context.events(),
             () -> context.view().get().inMinority(),
-            () -> context.view().get().isFullForMetadata(vnode));
+            () -> context.view().get().isFullForMetadata(vnode),
+            this::groupBudgetBytes);
+  }
+
+  private long groupBudgetBytes() {
+    ClusterMap map = context.view().get().map();
+    return GroupBudget.limitFor(
+        context.metadata().heapBytes(), map.ring().vnodes().size(), map.roster().size());
   }
 
   GroupStateMachine groups() {

@@ -193,7 +193,7 @@ public final class BrokerCommand implements Runnable {
                 seeds,
                 lostAfter,
                 StorageSettings.DEFAULT.withScrubBytesPerSecond((long) scrubMibPerSecond << 20),
-                MetadataSettings.DEFAULT,
+                MetadataSettings.DEFAULT.withHeapBytes(Runtime.getRuntime().maxMemory()),
                 VersionRange.FEATURE_LEVELS),
             tls,
             authenticator,

@@ -17,14 +17,13 @@ import org.jspecify.annotations.Nullable;
  * Bounds the heap that one vnode's groups take. It is checked when an entry is applied, from the
  * replicated state alone, so every replica decides alike and can hold whatever was accepted.
  *
- * <p>New groups, new topics and finely cut cursors may use only half of it. The rest is for the
- * groups that exist, to replace their members and follow their topics' splits.
+ * <p>Old handovers are kept only within half of it, and new groups, new topics and finely cut
+ * cursors may use three quarters. The rest is for the groups that exist, to replace their members
+ * and follow their topics' splits.
  */
-final class GroupBudget {
-  /** Three brokers with the usual 64 vnodes then give groups a quarter of their heaps at most. */
-  static final long MAX_BYTES = 16 << 20;
-
-  private static final long MAX_BYTES_FOR_NEW = MAX_BYTES / 2;
+public final class GroupBudget {
+  private static final long MAX_BYTES = 16 << 20;
+  private static final int REPLICAS = 3;
 
   // Estimates, which include what the coordinator keeps beside the replicated state.
   private static final int GROUP_BYTES = 320;
@@ -36,9 +35,27 @@ final class GroupBudget {
   private static final Failure EXHAUSTED =
       Failure.refused(
           ErrorCode.OVERLOADED,
-          "The groups of this group's vnode take too much memory: delete some, or split the vnode.");
+          "The groups of this group's vnode take too much memory: delete some, split the vnode, or add brokers.");
 
+  private long limitBytes = MAX_BYTES;
   private long usedBytes;
+
+  GroupBudget() {}
+
+  /** The limit at which the groups of all a broker's vnodes take a quarter of its heap at most. */
+  public static long limitFor(long heapBytes, int vnodes, int brokers) {
+    int vnodesEach = Math.ceilDiv(vnodes * REPLICAS, Math.max(REPLICAS, brokers));
+    return Math.min(MAX_BYTES, heapBytes / 4 / vnodesEach);
+  }
+
+  long limitBytes() {
+    return limitBytes;
+  }
+
+  /** A limit below what is in use takes nothing away, and only stops growth. */
+  void limitTo(long bytes) {
+    limitBytes = bytes;
+  }
 
   /** Either side is null for a group that is made or deleted. */
   void replace(@Nullable Group before, @Nullable Group after) {
@@ -62,19 +79,14 @@ final class GroupBudget {
     return kept;
   }
 
-  /** A commit that leaves no more steps than its topic has ranges is always paid for. */
+  /** Only a finely cut cursor needs room: a group has paid for any other with its layout. */
   Result<CommitEffect> check(CommitEffect effect) {
     long growth = 0;
-    boolean finelyCut = false;
     for (CommitEffect.Advance advance : effect.advances()) {
       SubscribedTopic topic = advance.subscribedTopic();
-      int added = advance.to().size() - paidSteps(topic);
-      if (added > 0) {
-        growth += (long) added * STEP_BYTES;
-        finelyCut |= advance.to().size() > 2 * topic.layout().ranges().size() + 16;
-      }
+      growth += Math.max(0, bytesOf(topic.layout(), advance.to().size()) - bytesOf(topic));
     }
-    return growth == 0 || usedBytes + growth <= (finelyCut ? MAX_BYTES_FOR_NEW : MAX_BYTES)
+    return growth == 0 || usedBytes + growth <= limitForNew()
         ? Result.ok(effect)
         : Result.failed(EXHAUSTED);
   }
@@ -82,8 +94,12 @@ final class GroupBudget {
   /** Keys must be able to leave their members, so it is the history of that which gives way. */
   Group trimmed(@Nullable Group before, Group after) {
     long others = usedBytes - bytesOf(before);
-    Group kept = others + bytesOf(after) <= MAX_BYTES_FOR_NEW ? after : after.keepingHandovers(1);
-    return others + bytesOf(kept) <= MAX_BYTES ? kept : kept.keepingHandovers(0);
+    Group kept = others + bytesOf(after) <= limitBytes / 2 ? after : after.keepingHandovers(1);
+    return others + bytesOf(kept) <= limitBytes ? kept : kept.keepingHandovers(0);
+  }
+
+  private long limitForNew() {
+    return limitBytes / 4 * 3;
   }
 
   private boolean fits(Group group, GroupChange change, long spent) {
@@ -91,7 +107,7 @@ final class GroupBudget {
     boolean isNew =
         change instanceof GroupChange.Admit admit
             && admit.topics().stream().anyMatch(topic -> group.subscribedTopic(topic).isEmpty());
-    return growth == 0 || usedBytes + spent + growth <= (isNew ? MAX_BYTES_FOR_NEW : MAX_BYTES);
+    return growth == 0 || usedBytes + spent + growth <= (isNew ? limitForNew() : limitBytes);
   }
 
   private static long growthBy(Group group, GroupChange change) {
@@ -99,7 +115,7 @@ final class GroupBudget {
       case GroupChange.Admit admit ->
           (group.subscribedTopics().isEmpty() ? bytesOf(group) : 0)
               + MEMBER_BYTES
-              + admit.topics().stream().mapToLong(topic -> bytesOf(topic, 0, 2)).sum()
+              + admit.topics().stream().mapToLong(topic -> bytesOf(topic, 2)).sum()
               + admit.subscriptions().stream()
                   .mapToLong(each -> growthBy(group, each.layout(), each.start()))
                   .sum();
@@ -110,11 +126,10 @@ final class GroupBudget {
   }
 
   private static long growthBy(Group group, TopicLayout layout, @Nullable StepFunction start) {
-    int ranges = layout.ranges().size();
     SubscribedTopic known = group.subscribedTopic(layout.topic()).orElse(null);
     return known == null
-        ? bytesOf(layout.topic(), ranges, Math.max(ranges, start == null ? 0 : start.size()))
-        : (long) Math.max(0, ranges - known.layout().ranges().size()) * (RANGE_BYTES + STEP_BYTES);
+        ? bytesOf(layout, start == null ? 0 : start.size())
+        : Math.max(0, bytesOf(layout, known.cursor().starts().length) - bytesOf(known));
   }
 
   private static long bytesOf(@Nullable Group group) {
@@ -123,14 +138,13 @@ final class GroupBudget {
     }
     long bytes = (long) GROUP_BYTES + group.name().value().length();
     for (SubscribedTopic topic : group.subscribedTopics()) {
-      bytes += bytesOf(topic.topic(), topic.layout().ranges().size(), paidSteps(topic));
-      bytes += 2L * topic.layout().sharedFloors().size() * RANGE_BYTES;
+      bytes += bytesOf(topic);
     }
     for (Member member : group.members()) {
       bytes += MEMBER_BYTES;
       for (OwnedKeys owned : member.ownedKeys()) {
         bytes +=
-            bytesOf(owned.topic(), 0, owned.since().size() + owned.revoking().membership().size());
+            bytesOf(owned.topic(), owned.since().size() + owned.revoking().membership().size());
       }
     }
     for (HandoverHistory.Handover handover : group.handovers().kept()) {
@@ -140,11 +154,18 @@ final class GroupBudget {
     return bytes;
   }
 
-  private static long bytesOf(TopicName topic, long ranges, long steps) {
-    return TOPIC_BYTES + topic.value().length() + ranges * RANGE_BYTES + steps * STEP_BYTES;
+  private static long bytesOf(SubscribedTopic topic) {
+    return bytesOf(topic.layout(), topic.cursor().starts().length);
   }
 
-  private static int paidSteps(SubscribedTopic topic) {
-    return Math.max(topic.cursor().starts().length, topic.layout().ranges().size());
+  /** It includes spare steps, for a cursor that is ahead of the layout or behind it. */
+  private static long bytesOf(TopicLayout layout, int cursorSteps) {
+    long ranges = layout.ranges().size();
+    return bytesOf(layout.topic(), Math.max(cursorSteps, 2 * ranges + 16))
+        + (ranges + 2L * layout.sharedFloors().size()) * RANGE_BYTES;
+  }
+
+  private static long bytesOf(TopicName topic, long steps) {
+    return TOPIC_BYTES + topic.value().length() + steps * STEP_BYTES;
   }
 }

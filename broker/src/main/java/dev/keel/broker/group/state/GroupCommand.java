@@ -27,4 +27,8 @@ public sealed interface GroupCommand {
 
   @Tag(4)
   record Delete(GroupName group, Generation generation) implements GroupCommand {}
+
+  /** Sets the {@link GroupBudget}, which the coordinator takes from the size of its own heap. */
+  @Tag(5)
+  record SetBudget(long bytes) implements GroupCommand {}
 }

@@ -13,4 +13,7 @@ public sealed interface GroupSnapshotItem {
 
   @Tag(3)
   record MissedHeartbeat(MissedHeartbeatRecord change) implements GroupSnapshotItem {}
+
+  @Tag(4)
+  record Budget(long bytes) implements GroupSnapshotItem {}
 }

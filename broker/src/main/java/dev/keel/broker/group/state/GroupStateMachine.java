@@ -36,6 +36,10 @@ public final class GroupStateMachine {
     return missedHeartbeats;
   }
 
+  public long budgetBytes() {
+    return budget.limitBytes();
+  }
+
   public Collection<Group> all() {
     return Collections.unmodifiableCollection(byName.values());
   }
@@ -98,6 +102,10 @@ public final class GroupStateMachine {
       case GroupCommand.CommitCursor commit -> commit(commit, term);
       case GroupCommand.RecordMissedHeartbeat(var update) -> recordMissedHeartbeat(update);
       case GroupCommand.Delete(var name, var seen) -> delete(name, seen);
+      case GroupCommand.SetBudget(long bytes) -> {
+        budget.limitTo(bytes);
+        yield Result.ok(Done.DONE);
+      }
     };
   }
 
@@ -198,6 +206,7 @@ public final class GroupStateMachine {
                     !(change instanceof MissedHeartbeatRecord.OfMember about)
                         || chosen.test(about.memberRef().group());
                 case GroupSnapshotItem.Counters counters -> true;
+                case GroupSnapshotItem.Budget limit -> true;
               };
           if (taken) {
             side.restore(item);
@@ -208,6 +217,7 @@ public final class GroupStateMachine {
 
   public void save(Consumer<GroupSnapshotItem> out) {
     out.accept(new GroupSnapshotItem.Counters(highestDeleted));
+    out.accept(new GroupSnapshotItem.Budget(budget.limitBytes()));
     byName.values().forEach(group -> out.accept(new GroupSnapshotItem.GroupEntry(group)));
     missedHeartbeats.save(update -> out.accept(new GroupSnapshotItem.MissedHeartbeat(update)));
   }
@@ -217,6 +227,7 @@ public final class GroupStateMachine {
       case GroupSnapshotItem.MissedHeartbeat missedHeartbeat ->
           missedHeartbeats.apply(missedHeartbeat.change());
       case GroupSnapshotItem.Counters counters -> highestDeleted = counters.highestDeleted();
+      case GroupSnapshotItem.Budget(long bytes) -> budget.limitTo(bytes);
       case GroupSnapshotItem.GroupEntry groupEntry -> keep(groupEntry.group());
     }
   }

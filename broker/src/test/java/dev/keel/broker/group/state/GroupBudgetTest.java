@@ -12,12 +12,14 @@ import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.SharedFloor;
 import dev.keel.protocol.topic.TopicLayout;
 import dev.keel.protocol.topic.TopicName;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -30,8 +32,7 @@ class GroupBudgetTest {
       new StepFunction(
           LongStream.range(0, DecodedCursor.MAX_STEPS).toArray(),
           LongStream.range(0, DecodedCursor.MAX_STEPS).map(step -> step % 2).toArray());
-  private static final List<GroupName> NAMES =
-      IntStream.range(0, 600).mapToObj(i -> new GroupName("mine." + i)).toList();
+  private static final List<GroupName> NAMES = names("mine.", 600);
 
   private GroupStateMachine groups = new GroupStateMachine();
   private long nonces;
@@ -102,6 +103,74 @@ class GroupBudgetTest {
     assertThat(groups.find(NAMES.getLast())).isInstanceOf(Result.Ok.class);
   }
 
+  @Test
+  void theHandoversOfOldGroupsLeaveRoomForNewOnes() {
+    List<GroupName> old = names("old.", 2_500);
+    old.forEach(name -> join(name, StepFunction.ZERO));
+    for (int restarts = 0; restarts < 16; restarts++) {
+      for (GroupName name : old) {
+        leave(name);
+        join(name, StepFunction.ZERO);
+      }
+    }
+
+    names("new.", 2_000).forEach(name -> join(name, StepFunction.ZERO));
+
+    assertThat(groups.all().size()).isEqualTo(4_500);
+  }
+
+  @Test
+  void aGroupCommitsAfterASplitThoughOthersHaveTakenAllTheRoom() {
+    GroupName billing = new GroupName("billing");
+    join(billing, StepFunction.ZERO);
+    NAMES.forEach(name -> join(name, StepFunction.ZERO));
+    for (int members = 0; members < 64; members++) {
+      NAMES.forEach(name -> join(name, StepFunction.ZERO));
+    }
+    for (int ranges = 2; ranges <= 8; ranges++) {
+      var split =
+          new GroupChange.Relayout(new TopicLayout(TOPIC, ID, ranges, KeyRange.cut(ranges)));
+      NAMES.forEach(name -> rebalance(name, split));
+    }
+
+    var inEighths = new StepFunction.Builder();
+    KeyRange.cut(8).forEach(range -> inEighths.add(range.from(), range.to(), 1 + range.from()));
+
+    assertThat(commit(billing, inEighths.build())).isEqualTo(Result.ok(Done.DONE));
+  }
+
+  @Test
+  void sharedFloorsOfATopicWithManyGroups() {
+    List<KeyRange> ranges = KeyRange.cut(1024);
+    var wide = new GroupChange.Relayout(new TopicLayout(TOPIC, ID, 2, ranges));
+    List<SharedFloor> floors =
+        Stream.iterate(512, count -> count > 0, count -> count / 2)
+            .flatMap(count -> KeyRange.cut(count).stream())
+            .map(keys -> new SharedFloor(keys, 9))
+            .toList();
+    var floored = new GroupChange.Relayout(new TopicLayout(TOPIC, ID, 3, ranges, floors));
+    NAMES.forEach(name -> join(name, StepFunction.ZERO));
+    NAMES.forEach(name -> rebalance(name, wide));
+    NAMES.forEach(name -> rebalance(name, floored));
+  }
+
+  @Test
+  void aSmallerHeapOrMoreVnodesLowerTheBudgetForGood() {
+    long limit = GroupBudget.limitFor(512 << 20, 64, 3);
+    assertThat(GroupBudget.limitFor(4L << 30, 512, 3)).isEqualTo(limit).isEqualTo(2 << 20);
+    groups.apply(new GroupCommand.SetBudget(limit), TERM);
+    groups = groups.select(all -> true);
+
+    NAMES.forEach(name -> join(name, FINE));
+
+    assertThat(groups.all().stream().mapToLong(GroupBudgetTest::leastBytesOf).sum())
+        .isLessThanOrEqualTo(limit);
+  }
+
+  private static List<GroupName> names(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(i -> new GroupName(prefix + i)).toList();
+  }
+
   private void join(GroupName name, StepFunction start) {
     var subscription =
         new GroupChange.Admit.Subscription(new TopicLayout(TOPIC, ID, 1, KeyRange.cut(1)), start);
@@ -129,12 +198,14 @@ class GroupBudgetTest {
     return ((Result.Ok<Group>) groups.find(name)).value().members().getFirst().id();
   }
 
-  /** A step is two longs, and a range is an object of two longs. */
+  /** A step is two longs, a range is an object of two longs, and a shared floor has a range. */
   private static long leastBytesOf(Group group) {
     SubscribedTopic topic = group.subscribedTopics().getFirst();
     long steps =
         topic.cursor().starts().length
             + group.handovers().kept().stream().mapToLong(HandoverHistory.Handover::steps).sum();
-    return 16 * steps + 32L * topic.layout().ranges().size();
+    return 16 * steps
+        + 32L * topic.layout().ranges().size()
+        + 56L * topic.layout().sharedFloors().size();
   }
 }

@@ -62,10 +62,10 @@ class HugeCursorTest {
 
   @Test
   void aGroupAsLargeAsItsVnodeAllowsIsSavedAndRestored() {
-    List<TopicDescription> topics = createTopics(32);
+    List<TopicDescription> topics = createTopics(48);
     Assignment member = join(topics, StartPosition.EARLIEST);
     StepFunction positions = comb(MOST_STEPS, 0, FAR);
-    topics.subList(0, 31).forEach(topic -> cluster.await(commit(member, topic, positions)));
+    topics.subList(0, 47).forEach(topic -> cluster.await(commit(member, topic, positions)));
     assertThat(cluster.awaitFailure(commit(member, topics.getLast(), positions)).code())
         .isEqualTo(ErrorCode.OVERLOADED);
 
