@@ -7,5 +7,6 @@
 **Fix:** an append is admitted only once the reserve holds twice all that is unsorted, itself included. The reserve grows at once, and somewhat ahead. It gives the excess back when the device is nearly full. A sort that finds no space ends the compaction that may have taken it.
 
 **Test:** `FullDiskBehindTheSorterTest`, which now fills each disk as the burst reaches its journal. Four of its eight runs failed without the fix.
+Three real brokers, each on a tmpfs of 1.5 GB that was filled during a burst, were run by hand, and one was killed meanwhile. Each deletion freed its space within 25 s, and another topic kept its records.
 
 **Cost:** a reserve of up to about 300 MiB after an overload, where it was 64, written once. A new broker's first burst waits for it. The reserve counts as free, so the disk holds as many records as before.

@@ -85,6 +85,25 @@ class FullDiskTest {
     assertThat(before - sortedBytes()).isGreaterThan(before / 100);
   }
 
+  /** On a large disk the old files take hours, and retention keeps adding to their dead bytes. */
+  @Test
+  void oldFilesWithLittleToFreeDoNotHoldUpALargeDeletion() {
+    List<SegmentId> fifty =
+        LongStream.range(0, 50).mapToObj(topic -> segment(topic + 11, 0)).toList();
+    fixture.fill(fifty, 40, 1_000);
+    fixture.idle();
+    List<String> old = fixture.files(FileKind.SORTED);
+    fixture.fill(FIVE.subList(0, 2), 200, 1_000);
+    takeAllThatTheReserveCanSpare();
+    long before = sortedBytes();
+
+    fixture.segments().delete(fifty.getLast());
+    fixture.segments().delete(FIRST);
+    fixture.world.runUntil(() -> before - sortedBytes() > 100_000);
+
+    assertThat(fixture.files(FileKind.SORTED)).containsAll(old.subList(0, old.size() / 2));
+  }
+
   @Test
   void aFileLargerThanTheFixedReserveIsRewrittenThoughSomethingElseFilledTheDevice() {
     fixture.fill(FIVE, 1, 200_000);

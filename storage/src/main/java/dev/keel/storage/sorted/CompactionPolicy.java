@@ -1,6 +1,7 @@
 package dev.keel.storage.sorted;
 
 import dev.keel.storage.space.DiskUsage;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -37,8 +38,7 @@ record CompactionPolicy(SortedFileSettings settings, DiskUsage usage, DeadBytes 
   }
 
   boolean hasSpaceToRewrite(SortedFile file) {
-    double liveShare = 1 - (double) deadBytes.atMost(file) / file.bytes();
-    return file.sizeBytes() * liveShare <= usage.freeBytes();
+    return file.sizeBytes() * (1 - deadShare(file)) <= usage.freeBytes();
   }
 
   /**
@@ -67,16 +67,25 @@ record CompactionPolicy(SortedFileSettings settings, DiskUsage usage, DeadBytes 
         .or(() -> nextMergeOfOld(files.subList(0, old)));
   }
 
-  /** How much must be dead. Thousands of topics share a file, so one may be a tiny part of it. */
-  int deadDivisor() {
-    if (!usage.isTight()) {
-      return 2;
-    }
-    return usage.refusesRecords() ? Integer.MAX_VALUE : 16;
+  /**
+   * Thousands of topics share a file, so one may be a tiny part of it. While records are refused
+   * even that is worth freeing, but last, and from the file with most to gain first.
+   */
+  Optional<SortedFile> lastResort(List<SortedFile> files) {
+    return usage.refusesRecords()
+        ? files.stream()
+            .filter(file -> !file.damaged() && deadBytes.atMost(file) > 0)
+            .filter(this::hasSpaceToRewrite)
+            .max(Comparator.comparingDouble(this::deadShare))
+        : Optional.empty();
+  }
+
+  private double deadShare(SortedFile file) {
+    return (double) deadBytes.atMost(file) / file.bytes();
   }
 
   private long worthFreeing(SortedFile file) {
-    return Math.ceilDiv(file.bytes(), deadDivisor());
+    return Math.ceilDiv(file.bytes(), usage.isTight() ? 16 : 2);
   }
 
   private Optional<List<SortedFile>> nextWithSeveralRuns(List<SortedFile> full) {

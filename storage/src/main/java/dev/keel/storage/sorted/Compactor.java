@@ -35,7 +35,7 @@ public final class Compactor {
   private final ReclaimQueue reclaimQueue;
   private SortedFileSet fileSet;
   private long largestFileBytes;
-  private int deadDivisor = Integer.MAX_VALUE;
+  private boolean wasTight;
   private long nextNumber;
   private @Nullable Compaction compaction;
 
@@ -206,12 +206,11 @@ public final class Compactor {
 
   /** A tight disk lowers the thresholds, so the files that were passed over are looked at again. */
   private CompactionPolicy policyFor(DiskUsage usage) {
-    var policy = new CompactionPolicy(settings, usage, deadBytes);
-    if (policy.deadDivisor() > deadDivisor) {
+    if (usage.isTight() && !wasTight) {
       fileSet.files().forEach(reclaimQueue::add);
     }
-    deadDivisor = policy.deadDivisor();
-    return policy;
+    wasTight = usage.isTight();
+    return new CompactionPolicy(settings, usage, deadBytes);
   }
 
   private boolean beginNextTask(CompactionPolicy policy) {
@@ -220,15 +219,21 @@ public final class Compactor {
       countDeadBytes(uncounted.get());
       return true;
     }
-    reclaimQueue
-        .nextToRewrite(policy)
-        .ifPresentOrElse(
-            file -> begin(List.of(file), false),
-            () ->
-                policy
-                    .nextCompaction(fileSet.files())
-                    .ifPresent(inputs -> begin(inputs, policy.mergesInPlace(inputs))));
-    return compaction != null;
+    Optional<SortedFile> wasteful =
+        reclaimQueue.nextToRewrite(policy).or(() -> policy.lastResort(fileSet.files()));
+    if (wasteful.isEmpty()) {
+      policy
+          .nextCompaction(fileSet.files())
+          .ifPresent(inputs -> begin(inputs, policy.mergesInPlace(inputs)));
+      return compaction != null;
+    }
+    SortedFile file = wasteful.get();
+    if (file.damaged() || deadBytes.isExact(file)) {
+      begin(List.of(file), false);
+    } else {
+      countDeadBytes(file);
+    }
+    return true;
   }
 
   private void begin(List<SortedFile> inputs, boolean inPlace) {
