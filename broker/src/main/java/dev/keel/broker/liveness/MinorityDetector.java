@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class MinorityDetector {
   private static final Duration PATIENCE = Duration.ofMillis(700);
 
+  /** Time for a dial and a ping. The {@link MajorityProof} still bounds a minority's serving. */
+  private static final Duration LATE_ANSWERS_COUNT_FOR = Duration.ofSeconds(3);
+
   /** A count is cheap in a small cluster, so fewer failed probes are cause for one. */
   private static final int PINGS_PER_FAILED_PROBE = 8;
 
@@ -67,7 +70,25 @@ public final class MinorityDetector {
       outstanding = others.size();
       // Any longer, and a minority would not refuse within the promised time.
       Duration patience = gossipMessenger.doubleIfSlow(PATIENCE);
-      others.forEach(peer -> gossipMessenger.ping(peer, patience, reached -> note(peer, reached)));
+      long sentNanos = loop.nanoTime();
+      for (Broker peer : others) {
+        gossipMessenger.ping(
+            peer, patience, reached -> note(peer, reached), () -> noteLate(peer, sentNanos));
+      }
+    }
+
+    /** A side of just over half needs every answer, and on a slow network some are always late. */
+    private void noteLate(Broker peer, long sentNanos) {
+      if (loop.nanoTime() - sentNanos < LATE_ANSWERS_COUNT_FOR.toNanos()) {
+        noteAnswer(peer);
+      }
+    }
+
+    private void noteAnswer(Broker peer) {
+      if (answered.add(peer.id()) && !succeeded && hasEnough()) {
+        succeeded = true;
+        foundEnough();
+      }
     }
 
     private boolean hasEnough() {
@@ -78,9 +99,8 @@ public final class MinorityDetector {
       outstanding--;
       if (!reached) {
         silent.add(peer);
-      } else if (answered.add(peer.id()) && !succeeded && hasEnough()) {
-        succeeded = true;
-        foundEnough();
+      } else {
+        noteAnswer(peer);
       }
       if (outstanding > 0 || !equals(underWay)) {
         return;

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.simulator.World;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No sample can tell the two sides apart, so only a count of everybody decides in time. */
 class NearlyEvenSplitTest {
@@ -19,13 +22,7 @@ class NearlyEvenSplitTest {
   @CsvSource({"31, 4, 1", "31, 800, 1", "31, 800, 2", "101, 400, 1"})
   void theSmallerSideStopsWithinFiveSecondsAndTheLargerServes(int brokers, int millis, long seed) {
     World world = new World(seed);
-    List<MembershipNode> nodes = MembershipCluster.start(world, "b", brokers);
-    world.runFor(MembershipCluster.WHILE);
-    nodes.getFirst().ask(MembershipCluster.INIT);
-    world.runFor(PROMISED);
-    world.setUsualLatency(Duration.ofMillis(millis / 4), Duration.ofMillis(millis / 2));
-    world.runFor(MembershipCluster.WHILE);
-    assertThat(nodes).allMatch(NearlyEvenSplitTest::serves);
+    List<MembershipNode> nodes = formOnASlowNetwork(world, brokers, millis);
     List<MembershipNode> smaller = nodes.subList(0, brokers / 2);
     List<MembershipNode> larger = nodes.subList(brokers / 2, brokers);
 
@@ -40,6 +37,38 @@ class NearlyEvenSplitTest {
     assertThat(late.size()).as("brokers of the smaller side that served after 5 s").isZero();
     world.runUntil(
         () -> larger.stream().allMatch(NearlyEvenSplitTest::serves), MembershipCluster.WHILE);
+  }
+
+  /** It needs the answer of every one of its brokers, and some come after the count's patience. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void theLargerSideDoesNotTakeItselfForAMinorityForLong(long seed) {
+    World world = new World(seed);
+    List<MembershipNode> nodes = formOnASlowNetwork(world, 101, 800);
+    List<MembershipNode> larger = nodes.subList(50, 101);
+
+    world.partition(
+        MembershipCluster.machines(nodes.subList(0, 50)), MembershipCluster.machines(larger));
+
+    Map<MembershipNode, Duration> mistaken = new HashMap<>();
+    for (long step = 0; step < Duration.ofSeconds(25).dividedBy(STEP); step++) {
+      world.runFor(STEP);
+      larger.stream()
+          .filter(node -> node.view().inMinority())
+          .forEach(node -> mistaken.merge(node, STEP, Duration::plus));
+    }
+    assertThat(mistaken.values()).allMatch(time -> time.compareTo(PROMISED) < 0);
+  }
+
+  private static List<MembershipNode> formOnASlowNetwork(World world, int brokers, int millis) {
+    List<MembershipNode> nodes = MembershipCluster.start(world, "b", brokers);
+    world.runFor(MembershipCluster.WHILE);
+    nodes.getFirst().ask(MembershipCluster.INIT);
+    world.runFor(PROMISED);
+    world.setUsualLatency(Duration.ofMillis(millis / 4), Duration.ofMillis(millis / 2));
+    world.runFor(MembershipCluster.WHILE);
+    assertThat(nodes).allMatch(NearlyEvenSplitTest::serves);
+    return nodes;
   }
 
   private static boolean serves(MembershipNode node) {

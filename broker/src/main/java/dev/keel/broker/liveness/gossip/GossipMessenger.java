@@ -52,13 +52,26 @@ public final class GossipMessenger {
 
   /** Trades news with a broker, and answers whether that very disk replied in time. */
   public void ping(Broker peer, Duration patience, Consumer<Boolean> reached) {
-    call(
+    ping(peer, patience, reached, () -> {});
+  }
+
+  /** The same, and runs {@code late} if that disk replies after all. Its news is then dropped. */
+  public void ping(Broker peer, Duration patience, Consumer<Boolean> reached, Runnable late) {
+    calls.call(
         peer.address(),
         new ClusterRequest.Ping(newsFor(peer.disk())),
         patience,
-        Callback.of(
-            reply -> reached.accept(reply.sender().disk().equals(peer.disk())),
-            failure -> reached.accept(false)));
+        reply -> reached.accept(isFrom(peer, reply.then(gossip -> hear(gossip, peer.address())))),
+        reply -> {
+          if (isFrom(peer, reply)) {
+            late.run();
+          }
+        });
+  }
+
+  private static boolean isFrom(Broker peer, Result<GossipMessage> reply) {
+    return reply instanceof Result.Ok<GossipMessage>(var gossip)
+        && gossip.sender().disk().equals(peer.disk());
   }
 
   /**

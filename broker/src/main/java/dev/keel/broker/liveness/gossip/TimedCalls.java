@@ -30,7 +30,13 @@ public final class TimedCalls {
   }
 
   public <R> void call(Address address, Request<R> request, Duration patience, Callback<R> done) {
-    Callback<R> first = new FirstOnly<>(done);
+    call(address, request, patience, done, Callback.ignore());
+  }
+
+  /** The same, and {@code late} gets the result if it comes after the wait has ended. */
+  <R> void call(
+      Address address, Request<R> request, Duration patience, Callback<R> done, Callback<R> late) {
+    Callback<R> first = new FirstOnly<>(done, late);
     Timer timer = loop.schedule(patience, () -> first.fail(tooSlow(address)));
     connections.call(
         address,
@@ -48,18 +54,19 @@ public final class TimedCalls {
 
   private static final class FirstOnly<R> implements Callback<R> {
     private final Callback<R> done;
+    private final Callback<R> late;
     private boolean completed;
 
-    FirstOnly(Callback<R> done) {
+    FirstOnly(Callback<R> done, Callback<R> late) {
       this.done = done;
+      this.late = late;
     }
 
     @Override
     public void complete(Result<R> result) {
-      if (!completed) {
-        completed = true;
-        done.complete(result);
-      }
+      Callback<R> next = completed ? late : done;
+      completed = true;
+      next.complete(result);
     }
   }
 }
