@@ -24,6 +24,7 @@ import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.runtime.Plane;
+import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,8 @@ import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A revocation reaches every broker, whatever fails meanwhile, and tokens need no root to work. */
 class TokenRevocationTest {
@@ -131,6 +134,28 @@ class TokenRevocationTest {
     cluster.runFor(Duration.ofSeconds(6));
 
     assertThat(reader.subscribe(stream.apply(2))).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @ParameterizedTest(name = "cut off: {0}")
+  @ValueSource(booleans = {false, true})
+  @ExpectedToFail(bug = 120, with = "half a minute after the revocation", cases = 2)
+  void noBrokerDescribesItsClusterToARevokedToken(boolean cutOff) {
+    SimBroker lone = cluster.othersThan(secured.rootLeader()).getFirst();
+    if (cutOff) {
+      cluster
+          .world()
+          .partition(
+              List.of(lone.machine()),
+              cluster.othersThan(lone).stream().map(SimBroker::machine).toList());
+      cluster.runFor(Duration.ofSeconds(6));
+    }
+
+    secured.revoke("leaked");
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(secured.answerOf(lone, leaked))
+        .as("the refusal, half a minute after the revocation")
+        .isNotNull();
   }
 
   @Test

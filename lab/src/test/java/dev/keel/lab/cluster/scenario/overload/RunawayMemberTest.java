@@ -13,12 +13,15 @@ import dev.keel.protocol.group.Member;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.GroupRequest.Join;
 import dev.keel.simulator.World;
+import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RunawayMemberTest {
   private final SimCluster cluster = new SimCluster(new World(1), 3, 1, StorageSettings.DEFAULT);
@@ -46,5 +49,27 @@ class RunawayMemberTest {
 
     cluster.runFor(Member.SESSION_TIMEOUT.multipliedBy(2));
     runaway.join(coordinator, new Join(new GroupName("g0"), -1, topics, StartPosition.EARLIEST));
+  }
+
+  /** A gateway's callers all go through one client. A thousand members are the control. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 10_000})
+  @ExpectedToFail(bug = 121, with = "too many members", cases = 2)
+  void oneCallerOfAGatewayLeavesRoomForAnother(int members) {
+    List<TopicName> topics = List.of(cluster.createTopic("arrivals").name());
+    SimBroker coordinator = cluster.coordinatorOf("billing");
+    RawClient gateway = new RawClient(cluster);
+    for (int nonce = 0; nonce < members; nonce++) {
+      var unused =
+          gateway.send(
+              coordinator,
+              new Join(new GroupName("g" + nonce / 20), nonce, topics, StartPosition.EARLIEST));
+      if (nonce % 500 == 499) {
+        cluster.runFor(Duration.ofMillis(50));
+      }
+    }
+
+    gateway.join(
+        coordinator, new Join(new GroupName("billing"), -1, topics, StartPosition.EARLIEST));
   }
 }
