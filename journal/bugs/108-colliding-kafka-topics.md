@@ -5,6 +5,7 @@
 **Cause:** Kafka's messages keep their topics in hash tables with linear probing, and growing one takes cubic time when the names collide. The responses to produce and metadata requests have such tables too.
 
 **Fix:** A topic enters those tables under an alias, and then gets its name back (`TopicAliases`).
+A review found that `ListOffsets` still took 5 s for 3 MB, since its class puts partitions into a set. It is only ever refused, and is now read only up to 16 KiB. `Fetch` takes linear time.
 
 **Test:** `TopicAliasesTest`.
 

@@ -18,6 +18,11 @@ final class BoundedRequestReader extends ByteBufferAccessor {
   private static final int MAX_FIELDS = 1 << 16;
   private static final int HEAP_BYTES_PER_FIELD = 256;
 
+  /**
+   * It is only ever refused, but its class takes quadratic time if partitions share a hash code.
+   */
+  private static final int MAX_LIST_OFFSETS_BYTES = 16 << 10;
+
   private final Map<String, String> namesByAlias = new HashMap<>();
   private boolean aliasing;
   private int fields;
@@ -33,6 +38,9 @@ final class BoundedRequestReader extends ByteBufferAccessor {
 
   /** Reads the request that follows the header. See {@link TopicAliases}. */
   AbstractRequest parse(ApiKeys key, short version) {
+    if (key == ApiKeys.LIST_OFFSETS && remaining() > MAX_LIST_OFFSETS_BYTES) {
+      throw new InvalidRequestException("The request has too many partitions");
+    }
     aliasing = key == ApiKeys.PRODUCE;
     AbstractRequest request = AbstractRequest.parseRequest(key, version, this).request;
     if (request instanceof ProduceRequest produce) {

@@ -1,6 +1,8 @@
 package dev.keel.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import java.util.Collections;
@@ -30,6 +32,24 @@ class TopicAliasesTest {
 
     assertThat(request.data().topicData().stream().map(topic -> topic.name()).toList())
         .isEqualTo(Collections.nCopies(TOPICS, "a"));
+  }
+
+  @Test
+  void aRequestForOffsetsIsReadOnlyIfItIsShort() {
+    assertThat(listOffsets(100).parse(ApiKeys.LIST_OFFSETS, (short) 1)).isNotNull();
+    assertThatThrownBy(() -> listOffsets(20_000).parse(ApiKeys.LIST_OFFSETS, (short) 1))
+        .hasMessageContaining("too many partitions");
+  }
+
+  /** "Aa" and "BB" have one hash code, and so have all the names that are made of them. */
+  private static BoundedRequestReader listOffsets(int topics) {
+    ByteBuffer frame = ByteBuffer.allocate(1 << 20).putInt(-1).putInt(topics);
+    for (int i = 0; i < topics; i++) {
+      String name = Integer.toBinaryString(1 << 15 | i).replace("0", "Aa").replace("1", "BB");
+      frame.putShort((short) name.length()).put(name.getBytes(UTF_8));
+      frame.putInt(1).putInt(0).putLong(0);
+    }
+    return new BoundedRequestReader(frame.flip());
   }
 
   @Test
