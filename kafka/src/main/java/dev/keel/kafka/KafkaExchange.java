@@ -5,6 +5,7 @@ import dev.keel.gateway.http.MemoryBudget;
 /** One request, from its arrival until its response has been written. */
 final class KafkaExchange {
   private final MemoryBudget.Share share;
+  private Runnable onRelease = () -> {};
   private long heldBytes;
   private volatile boolean last;
 
@@ -23,8 +24,13 @@ final class KafkaExchange {
     return heldBytes;
   }
 
+  void whenReleased(Runnable action) {
+    onRelease = action;
+  }
+
   void release() {
     share.release();
+    onRelease.run();
   }
 
   /**

@@ -94,7 +94,7 @@ final class KafkaRequestDispatcher {
       AbstractRequest request, KafkaExchange exchange) {
     return switch (request) {
       case ProduceRequest produce -> produces.produce(produce.data(), sasl.caller(), exchange);
-      case MetadataRequest topics -> metadata.describe(topics, sasl.caller());
+      case MetadataRequest topics -> metadata.describe(topics, sasl.caller(), exchange);
       case SaslHandshakeRequest handshake ->
           CompletableFuture.completedFuture(sasl.handshake(handshake, exchange));
       case SaslAuthenticateRequest credentials ->

@@ -35,6 +35,7 @@ final class MetadataResponder {
   private final KafkaListenerSettings settings;
   private final Admin admin;
   private final BooleanSupplier inMinority;
+  private final ListingPermits listings = new ListingPermits();
 
   /** Saves a ReadIndex round for each topic in each producer's periodic refresh. */
   private final Set<String> knownTopics = ConcurrentHashMap.newKeySet();
@@ -45,10 +46,12 @@ final class MetadataResponder {
     this.admin = admin;
   }
 
-  CompletableFuture<MetadataResponseData> describe(MetadataRequest request, Principal caller) {
+  CompletableFuture<MetadataResponseData> describe(
+      MetadataRequest request, Principal caller, KafkaExchange exchange) {
     if (request.isAllTopics()) {
-      return admin
-          .listTopics()
+      return listings
+          .acquire(exchange)
+          .thenCompose(permit -> admin.listTopics())
           .thenApply(
               names ->
                   response(

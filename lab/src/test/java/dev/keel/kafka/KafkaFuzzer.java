@@ -69,14 +69,14 @@ public final class KafkaFuzzer implements Fuzzer {
       Principal anyone = Authenticator.disabled().authenticate(null, "fuzzer");
       target.cluster().await(produces.produce(requestWith(batchOf(input)), anyone, exchange));
     } else {
-      dispatchAll(new KafkaRequestDispatcher(sasl, metadata, produces), input, exchange);
+      dispatchAll(new KafkaRequestDispatcher(sasl, metadata, produces), input, budget);
     }
     produces.close();
   }
 
-  private void dispatchAll(
-      KafkaRequestDispatcher requests, FuzzInput input, KafkaExchange exchange) {
+  private void dispatchAll(KafkaRequestDispatcher requests, FuzzInput input, MemoryBudget budget) {
     while (input.hasMore()) {
+      var exchange = new KafkaExchange(budget);
       CompletableFuture<?> response;
       try {
         response = requests.dispatch(ByteBuffer.wrap(input.bytes(input.below(256))), exchange);
@@ -84,6 +84,7 @@ public final class KafkaFuzzer implements Fuzzer {
         return;
       }
       target.cluster().runUntil(response::isDone);
+      exchange.release();
     }
   }
 

@@ -63,6 +63,7 @@ public final class InternalClient implements KeelClient {
   private static final Logger LOG = LoggerFactory.getLogger(KeelClient.class);
 
   private final ClientSession session;
+  private final ClusterAdmin clusterAdmin;
   private final InFlightWindows inFlightWindows;
   private final RecordStreams streams;
   private final Heartbeats heartbeats;
@@ -78,6 +79,7 @@ public final class InternalClient implements KeelClient {
     this.session =
         new ClientSession(
             loop, network, seeds, token == null ? null : AccessSecret.parse(token.text()));
+    this.clusterAdmin = new ClusterAdmin(session);
     this.inFlightWindows = new InFlightWindows(session);
     this.streams = new RecordStreams(session);
     this.heartbeats = new Heartbeats(session);
@@ -230,7 +232,7 @@ public final class InternalClient implements KeelClient {
   }
 
   public ClusterAdmin clusterAdmin() {
-    return new ClusterAdmin(session);
+    return clusterAdmin;
   }
 
   @Override

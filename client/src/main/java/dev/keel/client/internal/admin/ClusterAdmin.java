@@ -49,10 +49,8 @@ import dev.keel.protocol.wire.TopicRequest.MeasureLag;
 import dev.keel.protocol.wire.TopicRequest.Merge;
 import dev.keel.protocol.wire.TopicRequest.Revive;
 import dev.keel.protocol.wire.TopicRequest.Split;
-import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.protocol.wire.VnodeRequest.ListGroups;
 import dev.keel.protocol.wire.VnodeRequest.ListTopics;
-import dev.keel.protocol.wire.VnodeRequest.Listing;
 import dev.keel.protocol.wire.VnodeStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -60,7 +58,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
@@ -75,9 +72,13 @@ public final class ClusterAdmin {
   private static final int MAX_ATTEMPTS = 32;
 
   private final ClientSession session;
+  private final SharedListing topicNames;
+  private final SharedListing groupNames;
 
   public ClusterAdmin(ClientSession session) {
     this.session = session;
+    this.topicNames = new SharedListing(session, ListTopics::new);
+    this.groupNames = new SharedListing(session, ListGroups::new);
   }
 
   /** Initializes a cluster of the brokers that the client's seeds have found. */
@@ -315,11 +316,11 @@ public final class ClusterAdmin {
   }
 
   public CompletableFuture<List<String>> listTopics() {
-    return list(ListTopics::new);
+    return session.submit(topicNames::list);
   }
 
   public CompletableFuture<List<String>> listGroups() {
-    return list(ListGroups::new);
+    return session.submit(groupNames::list);
   }
 
   public CompletableFuture<GroupStatus> describeGroup(String group) {
@@ -427,11 +428,6 @@ public final class ClusterAdmin {
 
   private <R> CompletableFuture<R> call(TopicRequest<R> request) {
     return session.submit(done -> session.call(request, done));
-  }
-
-  private CompletableFuture<List<String>> list(
-      BiFunction<VnodeId, Long, VnodeRequest<Listing>> request) {
-    return session.submit(done -> new NameListing(session, request, done).begin());
   }
 
   private void status(GroupDescription group, Callback<GroupStatus> done) {
