@@ -112,6 +112,19 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [106](bugs/106-snapshot-of-an-old-group.md) | A new replica of an old Raft group stalled its broker's control thread for seconds | fixed |
 | [107](bugs/107-stalled-root-shrink.md) | A shrink of the root that could not be made was never called off, so the root was never repaired | fixed |
 | [108](bugs/108-colliding-kafka-topics.md) | One Kafka request whose topic names had one hash code would stop the Kafka listener for over ten minutes | fixed |
+| [109](bugs/109-rollback-without-a-witness.md) | A restored disk whose only witness is down lets a seal leave out acknowledged records | **open** |
+| [110](bugs/110-restore-under-wrong-clocks.md) | After a restore under a majority of wrong clocks, a saved cursor skips new records | **open** |
+| [114](bugs/114-resent-records-in-a-tail.md) | A listed tail may end with records that their producer resent, and `republish` stores those twice | **open** |
+| [115](bugs/115-damage-inside-a-tail.md) | Damage inside an orphaned tail hid the intact records behind it | fixed |
+| [116](bugs/116-tail-of-the-last-second.md) | A tail is dropped unreported if its holder crashed within a second of the rolled-back writes | **open** |
+| [117](bugs/117-sound-brokers-stop-at-a-cold-start.md) | At a cold start, a minority of old copies made every sound broker stop and ask to be emptied | fixed |
+| [118](bugs/118-small-gains-first.md) | A full broker rewrote its oldest files for a few bytes each, before those that a large deletion had emptied | fixed |
+| [119](bugs/119-larger-side-in-doubt.md) | On a slow network, the larger side of a nearly even split took itself for a minority for over ten seconds | fixed |
+| [120](bugs/120-revoked-token-still-describes.md) | A broker that is cut off goes on describing the cluster to a token that was revoked meanwhile | **open** |
+| [121](bugs/121-one-tenant-uses-up-joins.md) | One token's flood of joins has other tenants' joins refused | **open** |
+| [122](bugs/122-silence-raises-the-floor.md) | A named producer that was silent for two hours could no longer be repeated from its start | fixed |
+| [123](bugs/123-late-claim.md) | A late copy of a producer's claim stopped its name in a topic that had been made again | fixed |
+| [124](bugs/124-flood-of-listings.md) | A flood of requests for all topics stalled a broker's gateways | fixed |
 
 ## Before the numbered list
 
