@@ -123,11 +123,16 @@ public record DecodedCursor(
 
   /** Which member of {@code group} was given this cursor and when, or a refusal. */
   public Result<Issuer> issuerIn(GroupName group, Generation current) {
-    return issuer != null && issuer.group().equals(group) && !issuer.generation().isAfter(current)
-        ? Result.ok(issuer)
-        : Result.refused(
-            ErrorCode.INVALID_CURSOR,
-            "The cursor was not given to a member of group '" + group + "'.");
+    if (issuer == null || !issuer.group().equals(group)) {
+      return Result.refused(
+          ErrorCode.INVALID_CURSOR,
+          "The cursor was not given to a member of group '" + group + "'.");
+    }
+    return issuer.generation().isAfter(current)
+        ? Result.refused(
+            ErrorCode.NOT_OWNER,
+            "The cursor is later than its group, as after a restore: go on with no cursor.")
+        : Result.ok(issuer);
   }
 
   /** The refusal of a cursor that says nothing of this topic. */

@@ -20,6 +20,7 @@ import dev.keel.common.Done;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.scenario.disks.Backup;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.cursor.DecodedCursor;
@@ -332,6 +333,23 @@ class CommitCoverageTest {
 
     assertFails(
         member.commit(new DecodedCursor(positions, real.issuer())), "REFUSED INVALID_CURSOR");
+  }
+
+  /** On NOT_OWNER, unlike INVALID_CURSOR, every client goes on with no cursor. */
+  @Test
+  void aCursorOfAGenerationThatARestoreTookBackHasLostItsKeys() {
+    MemberRef memberRef = join();
+    Backup backup = Backup.of(cluster);
+    cluster.await(calls.leave(join()));
+    cluster.runFor(Duration.ofSeconds(1));
+    Cursor cursor = fetch(memberRef);
+
+    backup.restore();
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertFails(fetchFrom(memberRef, cursor), "REFUSED NOT_OWNER");
+    assertFails(commit(memberRef, cursor, false), "REFUSED NOT_OWNER");
+    assertThat(recordsFor(memberRef)).isEqualTo(ALPHABET.length);
   }
 
   private void assertFails(CompletableFuture<?> call, String expected) {
