@@ -5,6 +5,7 @@ import { Client as Channel, connectivityState, credentials } from "@grpc/grpc-js
 import { authorization } from "./access.js";
 import { Call, type Method } from "./call.js";
 import { afterUnknownAttempt, KeelError, type Outcome } from "./errors.js";
+import type { Pace } from "./pace.js";
 import { Watchdog } from "./watchdog.js";
 
 /** A frozen broker accepts a connection, and never completes the HTTP/2 handshake. */
@@ -21,9 +22,13 @@ const CHANNEL_OPTIONS = {
   "grpc-node.flow_control_window": 128 << 10,
 };
 
+/** For a stream whose link has been slow. No ping overtakes a message, which may take 30 s. */
+const PATIENT = { "grpc.keepalive_timeout_ms": 30_000 };
+
 /** Sends all calls to one broker, and moves to the next when that one fails. */
 export class Brokers {
   readonly #channels: Channel[];
+  readonly #patientChannels: Channel[];
   readonly #watchdog: Watchdog;
   readonly #timeoutMs: number;
   #current: number;
@@ -32,9 +37,16 @@ export class Brokers {
   constructor(addresses: string[], timeoutMs: number, tlsCa?: string, token?: string) {
     const options = { ...CHANNEL_OPTIONS, interceptors: authorization(token) };
     const security = tlsCa ? trusting(tlsCa) : credentials.createInsecure();
-    const dial = (broker: number) => new Channel(addresses[broker], security, options);
+    const dial = (broker: number, further = {}) =>
+      new Channel(addresses[broker], security, { ...options, ...further });
     this.#channels = addresses.map((_, broker) => dial(broker));
-    this.#watchdog = new Watchdog(this.#channels, dial, (from, to) => this.#move(from, to));
+    this.#patientChannels = addresses.map((_, broker) => dial(broker, PATIENT));
+    this.#watchdog = new Watchdog(
+      addresses.length,
+      (channel) => this.#brokerOf(channel),
+      dial,
+      (from, to) => this.#move(from, to),
+    );
     this.#current = randomInt(addresses.length);
     this.#timeoutMs = timeoutMs;
   }
@@ -61,12 +73,16 @@ export class Brokers {
   }
 
   /** Calls `attempt` with a connected channel, until it meets no transient failure. */
-  async retry<T>(attempt: (channel: Channel) => Promise<T>, stop?: AbortSignal): Promise<T> {
+  async retry<T>(
+    attempt: (channel: Channel) => Promise<T>,
+    stop?: AbortSignal,
+    pace?: Pace,
+  ): Promise<T> {
     const deadline = performance.now() + this.#timeoutMs;
     const stopped = () => this.#closed || stop?.aborted;
     let outcome: Outcome = "refused";
     for (let pauseMs = 10; !stopped(); pauseMs = Math.min(2 * pauseMs, 500)) {
-      const channel = this.#channels[this.#current];
+      const channel = (pace?.isSlowed ? this.#patientChannels : this.#channels)[this.#current];
       try {
         await this.#connect(channel);
         if (!stopped()) {
@@ -87,13 +103,17 @@ export class Brokers {
   }
 
   moveOnFrom(channel: Channel): void {
-    const failed = this.#channels.indexOf(channel);
+    const failed = this.#brokerOf(channel);
     this.#move(failed, (failed + 1) % this.#channels.length);
   }
 
   close(): void {
     this.#closed = true;
-    this.#channels.forEach((channel) => channel.close());
+    [...this.#channels, ...this.#patientChannels].forEach((channel) => channel.close());
+  }
+
+  #brokerOf(channel: Channel): number {
+    return Math.max(this.#channels.indexOf(channel), this.#patientChannels.indexOf(channel));
   }
 
   #move(failed: number, to: number): void {

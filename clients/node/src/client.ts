@@ -1,3 +1,4 @@
+import type { Client as Channel } from "@grpc/grpc-js";
 import { Brokers } from "./brokers.js";
 import { Consumer, type ConsumerOptions } from "./consumer.js";
 import { hasCode, KeelError } from "./errors.js";
@@ -94,13 +95,14 @@ export class Client {
   async *read(topic: string, options: ReadOptions = {}): AsyncGenerator<Batch, void> {
     const request = { topic, start: textOf(options.start), skipExpired: options.skipExpired };
     const pace = new Pace();
+    const attempt = async (channel: Channel) => {
+      const call = this.#brokers.open(channel, Keel.Read);
+      const maxRecords = pace.limit(DEFAULT_PAGE_RECORDS);
+      call.send({ ...request, maxRecords }, true);
+      return { call, maxRecords, first: await pace.transfer(call.next()) };
+    };
     for (;;) {
-      const { call, maxRecords, first } = await this.#brokers.retry(async (channel) => {
-        const call = this.#brokers.open(channel, Keel.Read);
-        const maxRecords = pace.limit(DEFAULT_PAGE_RECORDS);
-        call.send({ ...request, maxRecords }, true);
-        return { call, maxRecords, first: await pace.transfer(call.next()) };
-      });
+      const { call, maxRecords, first } = await this.#brokers.retry(attempt, undefined, pace);
       try {
         for (let page = first; !this.#brokers.closed; page = await pace.transfer(call.next())) {
           request.start = page.cursor;

@@ -11,6 +11,10 @@ const QUICK_MS = 2000;
 export class Pace {
   #share = 1;
 
+  get isSlowed(): boolean {
+    return this.#share < 1;
+  }
+
   limit(largest: number): number {
     return Math.max(Math.min(1, largest), Math.floor(largest * this.#share));
   }

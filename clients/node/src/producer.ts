@@ -1,7 +1,7 @@
 import { randomUUID } from "node:crypto";
 import { setImmediate as nextTurn } from "node:timers/promises";
 import type { Brokers } from "./brokers.js";
-import { afterUnknownAttempt, hasCode, KeelError } from "./errors.js";
+import { afterUnknownAttempt, KeelError } from "./errors.js";
 import type { NewRecord } from "./generated/keel/v1/NewRecord.js";
 import { Admin, Keel } from "./methods.js";
 import { RequestStream } from "./request-stream.js";
@@ -131,47 +131,50 @@ export class Producer {
     void this.#completions.shift();
   }
 
-  /** An attempt may take only the batch's first part. The rest follows under the same numbers. */
+  /** An attempt may take only the batch's first part. Each record keeps its number. */
   async #publish(batch: PendingRecord[]): Promise<void> {
     let idIsOld = this.#topicId !== undefined;
     let conflict = false;
+    let most = batch.length;
     // How many of the remaining records an earlier attempt has carried, and so may have stored.
     for (let offered = 0; batch.length > 0;) {
-      const wasOffered = offered > 0;
+      const offeredBefore = offered;
       const head = { topic: this.#topic, producer: this.#name, sequence: this.#sequence };
       let part = batch;
       try {
         this.#topicId ??= (await this.#brokers.call(Admin.DescribeTopic, { name: this.#topic })).id;
-        const { ids } = await this.#stream
-          .exchange((pace) => {
-            part = firstPartOf(batch, pace.limit(BATCH_BYTES));
-            offered = Math.max(offered, part.length);
-            const records = part.map((pending) => pending.record);
-            return { ...head, topicId: this.#topicId, records };
-          })
-          // A failed part may have been stored, so its numbers are never used again.
-          .finally(() => (this.#sequence += part.length));
+        const { ids } = await this.#stream.exchange((pace) => {
+          part = firstPartOf(batch.slice(0, most), pace.limit(BATCH_BYTES));
+          offered = Math.max(offered, part.length);
+          const records = part.map((pending) => pending.record);
+          return { ...head, topicId: this.#topicId, records };
+        });
         part.forEach((pending, i) => pending.resolve(ids[i] || undefined));
       } catch (error) {
         this.#stream.endCall();
-        if (error instanceof KeelError && error.code === "CONFLICT") {
-          // The topic may have been made again. Only what was never stored may follow it.
-          conflict = true;
-          if (idIsOld && !wasOffered && error.outcome === "refused") {
-            [this.#topicId, idIsOld, offered] = [undefined, false, 0];
+        if (error instanceof KeelError) {
+          offered = error.outcome === "refused" ? offeredBefore : offered;
+          if (error.code === "CONFLICT") {
+            // The topic may have been made again. Only what was never stored may follow it.
+            conflict = true;
+            if (idIsOld && offered === 0) {
+              [this.#topicId, idIsOld] = [undefined, false];
+              continue;
+            }
+          } else if (error.code === "TOO_LARGE" && part.length > 1) {
+            most = part.length >> 1; // This finds the record at fault, and spares the others.
             continue;
+          } else if (error.transient) {
+            part = batch; // Or each part would take a whole timeout to fail.
           }
         }
-        if (part.length > 1 && hasCode(error, "TOO_LARGE")) {
-          // Nothing was stored. Halving finds the record at fault, and spares the others.
-          await this.#publish(part.slice(0, part.length >> 1));
-          await this.#publish(part.slice(part.length >> 1));
-        } else {
-          part.forEach((pending) => pending.reject(wasOffered ? afterUnknownAttempt(error) : error));
-        }
+        part.forEach((pending) => pending.reject(offered > 0 ? afterUnknownAttempt(error) : error));
       }
+      // A failed part may have been stored, so its numbers are never used again.
+      this.#sequence += part.length;
       batch = batch.slice(part.length);
-      offered -= part.length;
+      offered = Math.max(0, offered - part.length);
+      most = Math.min(2 * most, batch.length);
     }
     if (conflict) {
       this.#topicId = undefined;

@@ -1,3 +1,4 @@
+import type { Client as Channel } from "@grpc/grpc-js";
 import type { Brokers } from "./brokers.js";
 import type { Call, Method } from "./call.js";
 import { Pace } from "./pace.js";
@@ -19,7 +20,7 @@ export class RequestStream<Request, Response> {
 
   /** Each attempt asks `request` for a message that suits the pace. */
   exchange(request: (pace: Pace) => Request, waitMs = 0, stop?: AbortSignal): Promise<Response> {
-    return this.#brokers.retry(async (channel) => {
+    const attempt = async (channel: Channel) => {
       if (this.#call?.channel !== channel) {
         this.endCall();
         this.#call = this.#brokers.open(channel, this.#method);
@@ -31,7 +32,8 @@ export class RequestStream<Request, Response> {
         this.endCall();
         throw error;
       }
-    }, stop);
+    };
+    return this.#brokers.retry(attempt, stop, this.#pace);
   }
 
   /** The next request opens another. */

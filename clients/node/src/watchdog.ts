@@ -23,7 +23,8 @@ interface Wait {
  * only if it loses clearly: a slow link slows them all alike.
  */
 export class Watchdog {
-  readonly #channels: Channel[];
+  readonly #count: number;
+  readonly #brokerOf: (channel: Channel) => number;
   readonly #dial: (broker: number) => Channel;
   readonly #onBetter: (loser: number, winner: number) => void;
   readonly #waits = new Set<Wait>();
@@ -31,11 +32,13 @@ export class Watchdog {
 
   /** @param dial opens a new channel to a broker */
   constructor(
-    channels: Channel[],
+    count: number,
+    brokerOf: (channel: Channel) => number,
     dial: (broker: number) => Channel,
     onBetter: (loser: number, winner: number) => void,
   ) {
-    this.#channels = channels;
+    this.#count = count;
+    this.#brokerOf = brokerOf;
     this.#dial = dial;
     this.#onBetter = onBetter;
   }
@@ -44,7 +47,7 @@ export class Watchdog {
   watch<T>(channel: Channel, answer: Promise<T>, cancel: () => void): Promise<T> {
     const wait = { channel, since: performance.now(), cancel };
     this.#waits.add(wait);
-    if (!this.#running && this.#channels.length > 1) {
+    if (!this.#running && this.#count > 1) {
       void this.#run();
     }
     return answer.finally(() => this.#waits.delete(wait));
@@ -56,7 +59,7 @@ export class Watchdog {
       const late = [...this.#waits].filter((wait) => wait.since < performance.now() - PERIOD_MS);
       for (const channel of new Set(late.map((wait) => wait.channel))) {
         if (!(await isServing(channel, CHECK_TIMEOUT_MS)) && this.#waits.size > 0) {
-          await this.#race(this.#channels.indexOf(channel));
+          await this.#race(this.#brokerOf(channel));
         }
       }
     }
@@ -64,7 +67,7 @@ export class Watchdog {
   }
 
   async #race(suspect: number): Promise<void> {
-    const count = this.#channels.length;
+    const count = this.#count;
     const brokers = Array.from({ length: Math.min(count, 1 + RIVALS) }, (_, i) => (suspect + i) % count);
     const channels = brokers.map(this.#dial);
     const winner = brokers[await winnerAmong(channels)];
@@ -74,7 +77,7 @@ export class Watchdog {
     } else {
       this.#onBetter(suspect, winner);
       [...this.#waits]
-        .filter((wait) => wait.channel === this.#channels[suspect])
+        .filter((wait) => this.#brokerOf(wait.channel) === suspect)
         .forEach((wait) => wait.cancel());
     }
   }

@@ -1,5 +1,8 @@
 // Brokers that hang, and slow links, on scripted brokers.
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createConnection, createServer } from "node:net";
+import { pipeline } from "node:stream";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Metadata, Server, ServerCredentials, status } from "@grpc/grpc-js";
@@ -11,6 +14,10 @@ const asIs = (bytes) => bytes;
 const CHECK = { path: "/grpc.health.v1.Health/Check", requestDeserialize: asIs, responseSerialize: asIs };
 
 const hang = () => new Promise(() => {});
+const failure = (code, outcome) => {
+  const metadata = Metadata.fromHttp2Headers({ "keel-code": code, "keel-outcome": outcome });
+  return Promise.reject({ code: status.ABORTED, metadata });
+};
 const store = ({ records }) => ({ ids: records.map(() => "id") });
 const oneRecord = () => ({ records: [{}], cursor: "after" });
 const membership = () => ({ member: {}, token: {} });
@@ -25,12 +32,13 @@ const HEALTHY = {
   Leave: () => ({}),
 };
 
-/** Each broker answers a request by the function that has its method's name. */
+/** Each broker answers a request by the function that has its method's name, over its `link`. */
 async function connect(context, timeoutMs, ...brokers) {
   const servers = brokers.map(() => new Server());
   const addresses = [];
   for (const [i, server] of servers.entries()) {
-    for (const [name, answer] of Object.entries({ ...HEALTHY, ...brokers[i] })) {
+    const { link = (port) => port, ...methods } = brokers[i];
+    for (const [name, answer] of Object.entries({ ...HEALTHY, ...methods })) {
       const { path, responseSerialize, requestDeserialize } = Keel[name] ?? Admin[name] ?? CHECK;
       const serve = async (call) => {
         try {
@@ -47,7 +55,7 @@ async function connect(context, timeoutMs, ...brokers) {
     const port = await new Promise((bound) =>
       server.bindAsync("127.0.0.1:0", ServerCredentials.createInsecure(), (_, port) => bound(port)),
     );
-    addresses.push(`127.0.0.1:${port}`);
+    addresses.push(`127.0.0.1:${await link(port)}`);
   }
   const client = new Client(addresses.join(), { timeoutMs });
   context.after(() => client.close().finally(() => servers.forEach((s) => s.forceShutdown())));
@@ -120,11 +128,69 @@ test("a backlog is sent in smaller requests, under the same numbers", async (con
   assert.deepEqual(stored, numbers);
 });
 
-test("only a record that was never stored follows a topic that was made again", async (context) => {
-  const failure = (code, outcome) => {
-    const metadata = Metadata.fromHttp2Headers({ "keel-code": code, "keel-outcome": outcome });
-    return Promise.reject({ code: status.ABORTED, metadata });
+test("a record may hold up the pings on its connection", async (context) => {
+  // A connection stands still for 6 s once it has carried a part of the record.
+  const relay = (port) => (near) => {
+    const far = createConnection(port, "127.0.0.1");
+    let carried = 0;
+    const holdUp = async function* (chunks) {
+      for await (const chunk of chunks) {
+        if (carried < 10_000 && (carried += chunk.length) >= 10_000) {
+          await sleep(6000);
+        }
+        yield chunk;
+      }
+    };
+    pipeline(near, holdUp, far, () => near.destroy());
+    far.on("error", () => {}).pipe(near);
   };
+  const link = async (port) => {
+    const server = createServer(relay(port)).listen(0, "127.0.0.1").unref();
+    await once(server, "listening");
+    return server.address().port;
+  };
+  const client = await connect(context, 30_000, { link });
+
+  assert.ok(await client.producer("t").send("k", Buffer.alloc(400_000)));
+});
+
+test("a record that is too large has no other stored twice", async (context) => {
+  const stored = new Map();
+  let requests = 0;
+  const client = await connect(context, 60_000, {
+    // The first request never arrives, and the answer to the second is lost.
+    Produce(request) {
+      const keys = request.records.map(({ key }) => Number(`${key}`));
+      if (++requests > 1) {
+        if (keys.includes(17)) {
+          return failure("TOO_LARGE", "refused");
+        }
+        keys.forEach((key, i) => stored.set(request.sequence + i, key));
+      }
+      return requests <= 2 ? tooSlow() : store(request);
+    },
+  });
+  const producer = client.producer("t");
+  const numbers = [...Array(30).keys()];
+
+  const sends = await Promise.allSettled(numbers.map((n) => producer.send(`${n}`, Buffer.alloc(50_000))));
+
+  assert.deepEqual(numbers.filter((n) => sends[n].reason), [17]);
+  assert.deepEqual([...stored.values()], numbers.toSpliced(17, 1));
+});
+
+test("an outage costs a batch one timeout, however small its requests are", async (context) => {
+  let requests = 0;
+  const producer = (await connect(context, 0, { Produce: () => tooSlow(requests++) })).producer("t");
+
+  for (let batches = 1; batches <= 2; batches++) {
+    const sends = Array.from({ length: 20 }, () => producer.send("k", Buffer.alloc(100_000)));
+    await Promise.all(sends.map((send) => assert.rejects(send, { code: "UNAVAILABLE" })));
+    assert.ok(requests <= batches, `${requests} requests`);
+  }
+});
+
+test("only a record that was never stored follows a topic that was made again", async (context) => {
   const stored = [];
   let id = 1;
   const client = await connect(context, 20_000, {

@@ -128,57 +128,55 @@ class Producer:
     def _next_batch(self):
         with self._changed:
             self._changed.wait_for(lambda: self._queue or self._closed)
-            return [self._queue.popleft() for _ in range(self._count_for_request(self._queue))]
-
-    def _count_for_request(self, records):
-        count, room = 0, self._pace.limit(_BATCH_BYTES)
-        for pending in records:
-            room -= pending.size
-            if count and room < 0:
-                break
-            count += 1
-        return count
+            return [self._queue.popleft() for _ in range(_count_within(_BATCH_BYTES, self._queue))]
 
     def _publish(self, batch):
-        """A retry may take only the batch's first part. The rest follows under the same numbers."""
-        part = []
+        """An attempt may take only the batch's first part. Each record keeps its number."""
+        part, most = [], len(batch)
+        # How many of the remaining records an attempt has carried, and so may have stored.
+        offered = 0
 
         def attempt(channel):
-            nonlocal part
-            part = batch[: self._count_for_request(batch)]
+            nonlocal part, offered
             if not self._head.topic_id:
                 name = keel_pb2.Name(name=self._head.topic)
                 self._head.topic_id = self._brokers.call_once(channel, _DESCRIBE, name).id
+            part = batch[: min(most, _count_within(self._pace.limit(_BATCH_BYTES), batch))]
+            offered = max(offered, len(part))
             request = keel_pb2.ProduceRequest(records=[pending.record for pending in part])
             request.MergeFrom(self._head)
             with self._pace.transfer():
                 return self._brokers.call_once(channel, "Keel.Produce", request)
 
-        was_cut = conflict = False
+        conflict = False
         id_is_old = bool(self._head.topic_id)
         while batch:
-            part, ids, error = batch, None, None
+            part, ids, error, offered_before = batch, None, None, offered
             try:
                 ids = self._brokers.retry(attempt).ids
             except Exception as thrown:
                 error = thrown
-            if getattr(error, "code", None) == "CONFLICT":
-                # The topic may have been made again. Only what was never stored may follow it.
-                conflict = True
-                if id_is_old and not was_cut and error.outcome == "refused":
-                    self._head.topic_id, id_is_old = "", False
+            if isinstance(error, KeelError):
+                if error.outcome == "refused":
+                    offered = offered_before
+                if error.code == "CONFLICT":
+                    # The topic may have been made again. Only what was never stored may follow it.
+                    conflict = True
+                    if id_is_old and not offered:
+                        self._head.topic_id, id_is_old = "", False
+                        continue
+                if error.code == "TOO_LARGE" and len(part) > 1:
+                    most = len(part) // 2  # This finds the record at fault, and spares the others.
                     continue
+                if error.transient:
+                    part = batch  # Or each part would take a whole timeout to fail.
+                if offered:
+                    error = KeelError(error.code, "unknown", error.message)
             # A failed part may have been stored, so its numbers are never used again.
             self._head.sequence += len(part)
-            if len(part) > 1 and getattr(error, "code", None) == "TOO_LARGE":
-                # Nothing was stored. Halving finds the record at fault, and spares the others.
-                self._publish(part[: len(part) // 2])
-                self._publish(part[len(part) // 2 :])
-            elif was_cut and isinstance(error, KeelError):
-                self._complete(part, None, KeelError(error.code, "unknown", error.message))
-            else:
-                self._complete(part, ids, error)
-            batch, was_cut = batch[len(part) :], True
+            self._complete(part, ids, error)
+            batch, offered = batch[len(part) :], max(0, offered - len(part))
+            most = min(2 * most, len(batch))
         if conflict:
             self._head.topic_id = ""
 
@@ -204,6 +202,17 @@ class Producer:
         if not hasattr(self._senders, "report"):
             self._senders.report = _Report()
         return self._senders.report
+
+
+def _count_within(room, records):
+    """How many of the first records fit, and at least one."""
+    count = 0
+    for pending in records:
+        room -= pending.size
+        if count and room < 0:
+            break
+        count += 1
+    return count
 
 
 def _to_bytes(data):

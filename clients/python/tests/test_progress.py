@@ -136,6 +136,51 @@ class SlowLinkTest(ScriptedTest):
 
         self.assertEqual(stored, {number: number for number in range(30)})
 
+    def test_a_record_that_is_too_large_has_no_other_stored_twice(self):
+        stored, sizes, all_sent = {}, [], threading.Event()
+
+        def produce(request, call):
+            """The first long request never arrives, and the answer to the next is lost."""
+            all_sent.wait()
+            parsed = keel_pb2.ProduceRequest.FromString(request)
+            keys = [int(record.key) for record in parsed.records]
+            if sizes or len(keys) > 17:
+                sizes.append(len(keys))
+            if len(sizes) != 1:
+                if 18 in keys:
+                    fail(call, "TOO_LARGE")
+                stored.update(enumerate(keys, parsed.sequence))
+            return self.too_slow(call) if 0 < len(sizes) <= 2 else store(request, call)
+
+        producer = self.connect(Broker(Produce=produce)).producer("t")
+        futures = [producer.send("0", "v")]
+        time.sleep(0.2)  # So that the others are likely to make one batch.
+        futures += [producer.send(str(number), bytes(50_000)) for number in range(1, 30)]
+        all_sent.set()
+
+        self.assertEqual([n for n in range(30) if futures[n].exception(2 * PATIENCE)], [18])
+        self.assertEqual(list(stored.values()), [n for n in range(30) if n != 18])
+
+    def test_an_outage_costs_a_batch_one_timeout_however_small_its_requests_are(self):
+        requests, all_sent = [], threading.Event()
+
+        def produce(request, call):
+            requests.append(request)
+            all_sent.wait()
+            self.too_slow(call)
+
+        producer = self.connect(Broker(Produce=produce), timeout=0).producer("t")
+        futures = [producer.send("ship-7", bytes(100_000)) for _ in range(20)]
+        all_sent.set()
+        in_background(producer.flush).exception(PATIENCE)
+        requests.clear()
+        all_sent.clear()
+        futures += [producer.send("ship-7", bytes(100_000)) for _ in range(20)]
+        all_sent.set()
+
+        self.assertEqual({future.exception(PATIENCE).code for future in futures}, {"UNAVAILABLE"})
+        self.assertLessEqual(len(requests), 2)
+
     def test_a_backlog_is_read_in_smaller_pages(self):
         def pages_of(message):
             def answer(request, call):
