@@ -6,7 +6,9 @@ import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Node;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,10 +29,11 @@ class FrozenListenerIT {
     var producer = cluster.javaProducer(Map.of());
     try {
       producer.send(new ProducerRecord<>(topic, "ship-7", "docked")).get();
+      int broker = brokerAt(producer.partitionsFor(topic).getFirst().leader());
       if (frozen) {
-        cluster.brokers().pause(0);
+        cluster.brokers().pause(broker);
       } else {
-        cluster.brokers().kill(0);
+        cluster.brokers().kill(broker);
       }
 
       assertThat(producer.send(new ProducerRecord<>(topic, "ship-7", "sailed")))
@@ -39,5 +42,13 @@ class FrozenListenerIT {
     } finally {
       producer.close(Duration.ZERO);
     }
+  }
+
+  /** A producer sends to the listener that last gave it metadata, which it may pick at random. */
+  private int brokerAt(Node leader) {
+    return IntStream.range(0, 3)
+        .filter(broker -> cluster.listener(broker).equals(leader.host() + ":" + leader.port()))
+        .findFirst()
+        .orElseThrow();
   }
 }
