@@ -75,6 +75,7 @@ public final class Coordinator {
   private final CommitProposer commitProposer;
   private final JoinQuota joinQuota;
   private final MemberLimits memberLimits;
+  private final StallDetector stalls;
   private final List<Timer> timers;
 
   public Coordinator(
@@ -107,12 +108,14 @@ public final class Coordinator {
     this.commitProposer = new CommitProposer(loop, term, groups, proposer, revocations, rebalances);
     this.joinQuota = new JoinQuota(groups, isFullForMetadata);
     this.memberLimits = new MemberLimits(groups, sessionTimeouts);
+    this.stalls = new StallDetector(loop, leadership);
     MemberExpirer expirer = new MemberExpirer(sessionTimeouts, revocations, rebalances, events);
     this.timers =
         List.of(
             loop.every(
                 SessionTicks.TICK,
                 () -> {
+                  stalls.noteRunning();
                   joinQuota.checkDisk();
                   // Time in a minority does not count against members, who may be on the other
 
@@ -246,9 +249,9 @@ public final class Coordinator {
             }));
   }
 
-  /** Records a heartbeat, and says whether the member is in the current generation. */
+  /** Records a heartbeat, and says whether the member is surely in the current generation. */
   public boolean onHeartbeat(Heartbeat.Beat beat, Consumer<Notice> reply) {
-    return sessionTimeouts.keepAlive(beat, reply);
+    return sessionTimeouts.keepAlive(beat, reply) && !stalls.mayBeDeposed();
   }
 
   /**

@@ -53,6 +53,10 @@ final class MemberSession {
   private boolean revoking;
 
   private long confirmedNanos;
+
+  /** The same moment by the time of day, which alone runs on while a machine is suspended. */
+  private long confirmedMillis;
+
   private boolean fetching;
 
   /** The latest term under which the member's streams were opened. */
@@ -88,7 +92,7 @@ final class MemberSession {
   }
 
   void begin(long joinSentNanos) {
-    confirmedNanos = joinSentNanos;
+    setConfirmed(joinSentNanos);
     checkVnode(assignment);
     heartbeats.add(this);
     if (!isConfirmed()) {
@@ -122,14 +126,15 @@ final class MemberSession {
 
   /** Whether the member can be sure that its keys have not passed to another. */
   boolean isConfirmed() {
-    return session.loop().nanoTime() - confirmedNanos < CONFIRMED_NANOS;
+    return session.loop().nanoTime() - confirmedNanos < CONFIRMED_NANOS
+        && session.loop().wallMillis() - confirmedMillis < CONFIRMED_NANOS / 1_000_000;
   }
 
   /** The coordinator has answered a call of this member that was sent at that time. */
   void confirm(long sentNanos) {
     boolean was = isConfirmed();
     if (sentNanos - confirmedNanos > 0) {
-      confirmedNanos = sentNanos;
+      setConfirmed(sentNanos);
     }
     if (!isConfirmed()) {
       sync();
@@ -219,6 +224,11 @@ final class MemberSession {
                     failure.code() == ErrorCode.UNKNOWN_MEMBER
                         ? Result.ok(Done.DONE)
                         : Result.failed(failure))));
+  }
+
+  private void setConfirmed(long nanos) {
+    confirmedNanos = nanos;
+    confirmedMillis = session.loop().wallMillis() - (session.loop().nanoTime() - nanos) / 1_000_000;
   }
 
   private @Nullable LeaderHint lastLeader() {
