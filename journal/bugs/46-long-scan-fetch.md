@@ -4,7 +4,7 @@
 
 **Cause:** A poll that had not caught up 8 s after its wait failed, though its cursor had moved all the time. The next fetch began at the old place.
 
-**Fix:** 4 s after its wait, a poll whose cursor has moved is answered with no records and that cursor. Only one that has not moved fails.
+**Fix:** 4 s after its wait, a gateway's poll whose cursor has moved is answered with no records and that cursor. Only one that has not moved fails. The library's own polls [must not do that](113-empty-page-before-the-end.md).
 
 **Test:** `LongScanFetchTest`.
 

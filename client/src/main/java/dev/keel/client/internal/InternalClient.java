@@ -23,6 +23,7 @@ import dev.keel.client.internal.produce.InFlightWindows;
 import dev.keel.client.internal.produce.KeelProducer;
 import dev.keel.client.internal.produce.NameTerms;
 import dev.keel.client.internal.read.KeelReader;
+import dev.keel.client.internal.read.PollDispatcher;
 import dev.keel.client.internal.read.RecordStreams;
 import dev.keel.client.internal.session.ClientSession;
 import dev.keel.client.internal.subscribe.AsyncHandler;
@@ -165,7 +166,12 @@ public final class InternalClient implements KeelClient {
 
   @Override
   public CompletableFuture<Reader> read(String topic, Start start) {
-    return KeelReader.open(session, streams, topic, start);
+    return KeelReader.open(session, streams, PollDispatcher.Owner.NONE, topic, start);
+  }
+
+  /** For a gateway, whose caller keeps only the last cursor when a poll fails. */
+  public CompletableFuture<Reader> readForCaller(String topic, Start start) {
+    return KeelReader.open(session, streams, PollDispatcher.Owner.GATEWAY, topic, start);
   }
 
   @Override

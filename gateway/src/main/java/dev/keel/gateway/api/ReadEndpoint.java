@@ -25,7 +25,8 @@ record ReadEndpoint(InternalClient client) {
     FetchLimits fetchLimits = FetchLimits.in(query);
     ByteQuota quota = request.caller().consumeQuota();
     HttpQuotas.requireWithin(quota);
-    CompletableFuture<Reader> opened = client.read(TopicEndpoints.nameIn(request), startIn(query));
+    CompletableFuture<Reader> opened =
+        client.readForCaller(TopicEndpoints.nameIn(request), startIn(query));
     return PendingResponse.waiting(
         opened
             .thenCompose(fetchLimits::poll)

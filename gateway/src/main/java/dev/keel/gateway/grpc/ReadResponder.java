@@ -31,7 +31,7 @@ final class ReadResponder implements Responder<ReadRequest, keel.v1.Page> {
         RecordMessages.limitsOf(
             request.getMaxRecords(), WAIT_MILLIS, request.getSkipExpired() && opened == null);
     if (opened == null) {
-      opened = client.read(request.getTopic(), RecordMessages.startOf(request.getStart()));
+      opened = client.readForCaller(request.getTopic(), RecordMessages.startOf(request.getStart()));
     }
     return opened
         .thenCompose(limits::poll)

@@ -290,6 +290,11 @@ final class FetchOperation {
     }
 
     @Override
+    public boolean restartsAfterFailure() {
+      return true;
+    }
+
+    @Override
     public void halted(PollDispatcher from, Failure failure) {
       current.halted(failure);
     }

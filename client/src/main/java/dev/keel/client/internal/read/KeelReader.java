@@ -39,9 +39,13 @@ public final class KeelReader implements Reader {
         }
       };
 
-  private KeelReader(ClientSession session, RecordStreams streams, ResolvedStart resolvedStart) {
+  private KeelReader(
+      ClientSession session,
+      RecordStreams streams,
+      PollDispatcher.Owner owner,
+      ResolvedStart resolvedStart) {
     this.session = session;
-    this.dispatcher = new PollDispatcher(session, streams, PollDispatcher.Owner.NONE);
+    this.dispatcher = new PollDispatcher(session, streams, owner);
     dispatcher.read(
         resolvedStart.layout().topic(),
         resolvedStart.layout().id(),
@@ -51,7 +55,11 @@ public final class KeelReader implements Reader {
   }
 
   public static CompletableFuture<Reader> open(
-      ClientSession session, RecordStreams streams, String topic, Start start) {
+      ClientSession session,
+      RecordStreams streams,
+      PollDispatcher.Owner owner,
+      String topic,
+      Start start) {
     requireNonNull(topic);
     StartPosition position = StartPositions.of(start);
     return session.submit(
@@ -60,7 +68,7 @@ public final class KeelReader implements Reader {
                 new Resolve(new TopicName(topic), position),
                 done.delegateFailure(
                     resolvedStart -> {
-                      Reader reader = new KeelReader(session, streams, resolvedStart);
+                      Reader reader = new KeelReader(session, streams, owner, resolvedStart);
                       done.ok(reader);
                       if (done.isCancelled()) {
                         reader.close();

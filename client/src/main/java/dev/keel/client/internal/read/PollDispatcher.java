@@ -43,6 +43,14 @@ public final class PollDispatcher {
   public interface Owner {
     Owner NONE = new Owner() {};
 
+    Owner GATEWAY =
+        new Owner() {
+          @Override
+          public boolean restartsAfterFailure() {
+            return true;
+          }
+        };
+
     default Notice.Subscribe.@Nullable MemberToken memberToken() {
       return null;
     }
@@ -50,6 +58,14 @@ public final class PollDispatcher {
     /** While this is false, polls get no records. Call {@link #recheckPoll} when it turns true. */
     default boolean mayHandOut() {
       return true;
+    }
+
+    /**
+     * Whether a failed poll loses the way that its streams have come. Then it is answered empty if
+     * it has moved, though it has not reached the end.
+     */
+    default boolean restartsAfterFailure() {
+      return false;
     }
 
     /** A fetcher has halted. Unless the owner can recover, the application must be told. */
@@ -254,7 +270,9 @@ public final class PollDispatcher {
     } else if ((lingerOver && hasRecords)
         || interrupted
         || (poll.hasWaited(now) && onceCaughtUp)
-        || (poll.hasScannedLongEnough(now) && hasAdvancedInPoll())) {
+        || (owner.restartsAfterFailure()
+            && poll.hasScannedLongEnough(now)
+            && hasAdvancedInPoll())) {
       handOut(poll, hasRecords ? poll.max() : 0);
     } else if (poll.isOverdue(now)) {
       answer(poll, Result.failed(RecordStream.SOURCE_UNREACHABLE));
