@@ -75,7 +75,7 @@ public final class Coordinator {
   private final CommitProposer commitProposer;
   private final JoinQuota joinQuota;
   private final MemberLimits memberLimits;
-  private final StallDetector stalls;
+  private final LeaderStalls stalls;
   private final List<Timer> timers;
 
   public Coordinator(
@@ -108,7 +108,7 @@ public final class Coordinator {
     this.commitProposer = new CommitProposer(loop, term, groups, proposer, revocations, rebalances);
     this.joinQuota = new JoinQuota(groups, isFullForMetadata);
     this.memberLimits = new MemberLimits(groups, sessionTimeouts);
-    this.stalls = new StallDetector(loop, leadership);
+    this.stalls = new LeaderStalls(loop, leadership);
     MemberExpirer expirer = new MemberExpirer(sessionTimeouts, revocations, rebalances, events);
     this.timers =
         List.of(

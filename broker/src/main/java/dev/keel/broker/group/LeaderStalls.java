@@ -9,7 +9,7 @@ import dev.keel.runtime.Loop;
  * Notices that a leader has stood still for so long that another may have been elected. A heartbeat
  * has no ReadIndex round, so it would otherwise confirm a session that the successor is ending.
  */
-final class StallDetector {
+final class LeaderStalls {
   private static final long STALL_NANOS = RaftTimings.LEADER_TIMEOUT_MILLIS * 1_000_000;
 
   private final Loop loop;
@@ -19,7 +19,7 @@ final class StallDetector {
   private long stallsSurvived;
   private boolean checking;
 
-  StallDetector(Loop loop, Leadership<?, ?> leadership) {
+  LeaderStalls(Loop loop, Leadership<?, ?> leadership) {
     this.loop = loop;
     this.leadership = leadership;
     this.runningNanos = loop.nanoTime();
