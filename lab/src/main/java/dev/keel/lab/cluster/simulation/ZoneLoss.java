@@ -94,8 +94,13 @@ final class ZoneLoss {
             ? List.of()
             : brokers.stream().map(SimBroker::zone).distinct().map(cluster::addBroker).toList();
     if (during != During.GROWTH) {
+      List<String> awaited = newcomers.stream().map(SimBroker::toString).toList();
       cluster.awaitStatus(
-          status -> status.view().map().roster().size() >= brokers.size() + newcomers.size());
+          status ->
+              status.view().map().roster().stream()
+                  .map(broker -> broker.id().value())
+                  .toList()
+                  .containsAll(awaited));
       cluster.await(cluster.admin().drains().drain(drained.toString()));
     }
     return newcomers;
