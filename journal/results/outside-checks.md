@@ -1,10 +1,20 @@
 # Runs of the independent checks
 
 Every run of [the two tools](../../checks/README.md), in the order run, with none discarded. Append to the table.
-The runs at 204c6c0b were on a busy machine: 32 cores, with a load of 29 to 62.
+The runs at 204c6c0b were on a busy machine: 32 cores, with a load of 29 to 62. So were those from 8b68ee79 to be7bd481, whose `outside` runs had `KEEL_JAVA_OPTS=-XX:TieredStopAtLevel=1`.
 
 | Commit | Tool and options | Seed | Faults | Counts | Breaches |
 |---|---|---|---|---|---|
 | 204c6c0b | `outside --seconds 240 --brokers 3` | 271301 | 30: scatter 3, term 3; 2 each of isolate, kill, kill_many, wake_alone, wipe; ambush, bridge, clients_cut, flip, lossy, old_disk, one_way, pause, remove_dead, replace, rolling_restart, split_vnode, stutter, swap | 125,642 calls, 197,766 records acknowledged | **Failed.** `remade-but-missing` 33 times (bug 22). `needs-operator-after-disk-loss` once (bug 20 or 21): one record, on a broker that was removed while dead, so it could not be exported |
 | 204c6c0b | `outside --seconds 240 --brokers 5` | 271502 | 24: scatter 4, one_way 2, term 2; ambush, clock, drain, flip, flip_live, kill, kill_all, kill_many, minority, pause, relay, rolling_restart, surge, truncate, unlink, wake_alone | 114,698 calls, 222,809 records acknowledged | **Failed.** `remade-but-missing` 61 times (bug 22). `needs-operator-after-disk-loss` once (bug 20 or 21): 9 tails, whose 24 records were all in their topics. Reported only: a minority took 4 writes, the last 1.4 s after its cut, against B7 (bug 83) |
 | 204c6c0b | `clients` | 271703 | 15: kill, stop, pause, cut and isolate, each of each broker for 12 s | 397,610 records acknowledged and stored, 51,240 commits | No wrong answer, and exit status 0, since no `--target` was given. **T1 was missed** at pauses and cuts (bugs 78 and 56): Python waited up to 13.5 s, Node 13.2, librdkafka 9.7 and Kafka's producer 13.5, against 2. Java waited 0.8 s, and HTTP 1.2 |
+| 8b68ee79 | `outside --seconds 300 --brokers 3 --pace 0.6 --faults …` | 281301 | 28: isolate 5, wipe 3, minority 2, remove 2; ambush, clock, drain, full, kill, kill_all, lose, old_disk, outage, pause, replace, scatter, stutter, swap, tangle, wake_alone | 91,963 calls, 140,430 records acknowledged | None. The longest wait was 0.6 s with a broker away, and 2.2 s after a fault's end |
+| 8b68ee79 | `outside --seconds 300 --brokers 5 --pace 0.6 --faults …` | 281502 | 20: 2 each of minority, pause, wipe; ambush, clock, drain, full, kill_all, old_disk, one_way, outage, remove, replace, scatter, stutter, tangle, term | 105,302 calls, 148,668 records acknowledged | None by the rules. Waits: 0.4 s and 4.0 s. Reported only: a minority took 4 writes, the last 1.2 s after its cut (bug 83) |
+| 8b68ee79 | `outside --seconds 300 --brokers 7 --zones --pace 0.6 --faults …` | 281703 | 26: kill_many 3; 2 each of minority, one_way, pause, wake_alone, zone; ambush, flap, full, join, kill_all, lose, old_disk, remove, remove_dead, rolling_wipe, tangle, term, truncate | 89,586 calls, 133,110 records acknowledged | **Failed.** `stuck` 12 times, all from one named producer that got `CONFLICT` for good ([bug 123](../bugs/123-late-claim.md)). Otherwise 2.0 s after a fault's end. Reported only: a minority took 6 writes, the last 1.1 s after its cut (bug 83) |
+| 8b68ee79 | `clients --target 2` | 281804 | 15: kill, stop, pause, cut and isolate, each of each broker for 12 s | 400,376 records acknowledged and stored, 39,724 commits | **Failed** on T1, with no wrong answer. At a pause and an isolation librdkafka waited 13.1 and 5.0 s, and Kafka's producer 9.6 and 12.8 (bug 78). At a cut librdkafka waited 6.7 s ([bug 125](../bugs/125-node-0-flips.md)). At one stop Kafka's producer waited 2.5 s, which was not traced. All other clients waited at most 1.4 s |
+| b1ccd3b3 | `clients --random 32`, with every kind but stop | 281806 | 6: member, reset, isolate, blips, two, pause | Not counted | **No verdict.** A paused broker got a signal that the tool had not sent, and stopped in order. The shell that had started the run ended in that second |
+| b1ccd3b3 | `outside --seconds 300 --brokers 3 --pace 0.6 --faults …` | 281305 | 39: 3 each of double, pause, split_vnode; 2 each of bridge, isolate, kill, kill_many, lossy, one_way, scatter, term, truncate; clients_cut, flap, flip, flip_live, minority, relay, rolling_restart, rolling_wipe, stutter, surge, unlink, wake_alone | 85,276 calls, 169,541 records acknowledged | None. Waits: 0.3 s and 5.1 s |
+| 8b68ee79 | `outside --seconds 270 --brokers 5 --zones --lost-after 10 --pace 0.6 --faults …` | 281507 | 31: wipe 4, tangle 3; 2 each of ambush, full, isolate, kill, kill_all, kill_many, lose; drain, old_disk, pause, remove, scatter, stutter, swap, term, wake_alone, zone | 86,739 calls, 126,137 records acknowledged | None. Waits: 0.3 s and 5.5 s |
+| be7bd481 | `clients --random 32`, with every kind but stop | 281808 | 32 of kill, pause, cut, isolate, two, blips, reset and member | 351,702 records acknowledged and stored, 23,343 commits | No wrong answer; no `--target` was given. With these faults under 3 s apart, one broker's made Java wait up to 1.9 s, Python and Node 2.3, HTTP 3.2, and both Kafka producers 6.5 |
+| be7bd481 | `clients --clients rdkafka --faults cut,cut --seconds 8 --target 2`, with librdkafka's debug log | 281809 | 6 cuts | 22,214 records acknowledged and stored | **Failed** on T1, with no wrong answer: librdkafka waited 8.8 s (bug 125) |
+| be7bd481 | `outside --seconds 170 --brokers 7 --zones --lost-after 10 --pace 0.6 --faults …` | 281710 | 12: pause 2; ambush, clock, drain, kill, outage, replace, swap, wake_alone, wipe, zone | 73,160 calls, 106,345 records acknowledged | None. Waits: 0.3 s and 1.9 s |

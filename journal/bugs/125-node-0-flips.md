@@ -1,0 +1,12 @@
+# 125. After a cut, librdkafka went back and forth between healthy listeners, and waited up to 9 s
+
+**Showed:** With one broker cut off from the others, librdkafka waited 6.7 s in one run of the check of the clients, and 8.8 s in another, against 2. Some waits began after the heal. Nothing was lost or stored twice.
+
+**Cause:** Each listener names itself as node 0, or a random seed [if it is cut off](78-gateway-failover.md). A failure makes librdkafka connect to several listeners, whose answers then disagree.
+Its debug log shows that each change of node 0's address drops that connection, and that the reconnect backoff grows, to 8 s.
+
+**Open:** No fix has been tried. The check leaves `reconnect.backoff.max.ms` at its default. A lower one should shorten each wait, but that was not measured.
+
+**Test:** None in `bin/test` yet. `checks/clients/check.py . --clients rdkafka --faults cut,cut --seconds 8 --target 2` shows it.
+
+**Cost:** None.
