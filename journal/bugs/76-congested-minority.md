@@ -4,8 +4,8 @@
 
 **Cause:** the detector's silence extended the `MajorityProof`, which assumed that it needs under 4 s. Its waits add up to more.
 
-**Fix:** silence proves nothing now. The proof is carried forward to the first of the last twelve probes, and only while none has failed and gossip has missed nobody more. Otherwise it takes [a count](75-paused-large-minority.md).
-So a broker is late only if twelve probes in a row stay on its own side, and no suspicion reaches it in those 2.4 s.
+**Fix:** silence proves nothing now. The proof is carried forward to the first of the last twelve probes, and only while none has failed and gossip has missed nobody more, or at most one broker in fifty. Otherwise it takes [a count](75-paused-large-minority.md).
+So a broker is late only if twelve probes in a row stay on its own side, and in those 2.4 s it hears of no suspicion that leaves more than that missing. Below fifty brokers any suspicion is enough, and at 400 it takes nine.
 
 **Test:** `CongestedMinorityTest`, `NearlyEvenSplitTest`.
 

@@ -110,7 +110,6 @@ public final class Membership {
   private final MinorityDetector minorityDetector;
   private final IsolationDetector isolationDetector;
   private final MajorityProof proof;
-  private final RosterCounter rosterCounter;
   private final MajoritySampler sampler;
   private final RunningCopyCheck copyCheck;
   private final RollbackWitness witness;
@@ -161,7 +160,7 @@ public final class Membership {
     minorityDetector = new MinorityDetector(loop, members, rosterPeers, gossipMessenger);
     isolationDetector = new IsolationDetector(rosterPeers, gossipMessenger);
     this.proof = proof;
-    rosterCounter = new RosterCounter(loop, rosterPeers, gossipMessenger);
+    var rosterCounter = new RosterCounter(loop, rosterPeers, gossipMessenger);
     sampler = new MajoritySampler(loop, rosterPeers, rosterCounter, gossipMessenger, calls, proof);
     copyCheck =
         new RunningCopyCheck(loop, members.self().broker(), rosterPeers, gossipMessenger, calls);
@@ -313,7 +312,7 @@ public final class Membership {
           answerWatermarks(getWatermarks, getWatermarks.replyTo(done));
       case ClusterRequest.CheckDisk check -> answerCheck(check, check.replyTo(done));
       case CountRoster count when !copyCheck.hasPassed() -> done.fail(STARTING);
-      case CountRoster count -> rosterCounter.count(count, count.replyTo(done));
+      case CountRoster count -> sampler.answer(count, count.replyTo(done));
       case Probe probe when !copyCheck.hasPassed() -> done.fail(STARTING);
       case Probe probe -> prober.probeForAnother(probe.target(), probe.replyTo(done));
     }

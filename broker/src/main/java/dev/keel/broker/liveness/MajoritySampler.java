@@ -8,6 +8,7 @@ import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.wire.ClusterRequest.CountRoster;
+import dev.keel.protocol.wire.ClusterRequest.CountRoster.Counted;
 import dev.keel.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -18,11 +19,12 @@ import java.util.List;
 /**
  * Keeps the {@link MajorityProof} from expiring. Only a count of the whole roster establishes it.
  * Gossip's probes are a sample that carries it forward at no cost, for as long as every one is
- * answered and gossip misses nobody more.
+ * answered and gossip misses nobody more, beyond a very few.
  *
  * <p>A broker of a small cluster counts for itself. In a large one all ask the same few brokers to
  * count, so that trouble everywhere costs messages in proportion to the brokers, and not their
- * square.
+ * square. One of those that has no doubt answers with its own probes instead, so that one broker's
+ * trouble costs the same in a cluster of any size.
  */
 public final class MajoritySampler {
   private static final long VALID_NANOS = MajorityProof.VALID_FOR.toNanos();
@@ -36,6 +38,12 @@ public final class MajoritySampler {
   private static final long LEFT_IN_DOUBT_NANOS = Duration.ofSeconds(3).toNanos();
 
   private static final long LEFT_OTHERWISE_NANOS = Duration.ofMillis(2_200).toNanos();
+
+  /** With less left, another broker's probes may be too old by the time that they are told. */
+  private static final long LEFT_FOR_EXACT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Gossip tells everybody of each suspicion, so one broker in so many may go without a count. */
+  private static final int BROKERS_PER_IGNORED_ABSENCE = 50;
 
   private static final Duration BETWEEN_ATTEMPTS = Duration.ofMillis(500);
   private static final int MOST_BROKERS_TO_COUNT_ALONE = 24;
@@ -104,11 +112,12 @@ public final class MajoritySampler {
       proof.extendTo(waivedNanos + VALID_NANOS);
     }
     long missingBefore = missing;
-    missing = rosterPeers.size() - rosterPeers.othersAlive();
-    if (missing > missingBefore || inMinority || proof.hasExpired(now)) {
+    missing = rosterPeers.size() - 1 - rosterPeers.othersAlive();
+    boolean fewMissing = missing <= rosterPeers.size() / BROKERS_PER_IGNORED_ABSENCE;
+    if ((missing > missingBefore && !fewMissing) || inMinority || proof.hasExpired(now)) {
       doubt();
     }
-    if (!inDoubt && probeNanos.size() == PROBES) {
+    if (probesCarryProof()) {
       proof.extendTo(probeNanos.getFirst() + VALID_NANOS);
     }
     if (inMinority) {
@@ -120,6 +129,29 @@ public final class MajoritySampler {
     }
   }
 
+  /** Whoever reaches this broker is on its side, so what proves it for one does for both. */
+  public void answer(CountRoster request, Callback<Counted> done) {
+    long now = loop.nanoTime();
+    if (!request.exact()
+        && counter.hasRosterOf(request)
+        && probesCarryProof()
+        && now - probeNanos.getFirst() < VALID_NANOS - LEFT_OTHERWISE_NANOS) {
+      done.ok(new Counted(now - probeNanos.getFirst()));
+      return;
+    }
+    counter.count(
+        request,
+        done.delegateFailure(
+            counted -> {
+              renew(now - counted.ageNanos());
+              done.ok(counted);
+            }));
+  }
+
+  private boolean probesCarryProof() {
+    return !inDoubt && probeNanos.size() == PROBES;
+  }
+
   private void doubt() {
     inDoubt = true;
     doubtedNanos = loop.nanoTime();
@@ -127,8 +159,9 @@ public final class MajoritySampler {
 
   private void askForCount(long sentNanos) {
     ClusterId cluster = requireNonNull(rosterPeers.cluster());
-    var request = new CountRoster(cluster, rosterPeers.size());
-    Callback<CountRoster.Counted> done =
+    boolean exact = attempts > 0 || proof.hasExpired(sentNanos + LEFT_FOR_EXACT_NANOS);
+    var request = new CountRoster(cluster, rosterPeers.size(), exact);
+    Callback<Counted> done =
         Callback.of(counted -> renew(sentNanos - counted.ageNanos()), failure -> {});
     if (rosterPeers.size() <= MOST_BROKERS_TO_COUNT_ALONE) {
       counter.count(request, done);

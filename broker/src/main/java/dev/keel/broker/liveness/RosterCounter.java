@@ -81,9 +81,13 @@ public final class RosterCounter {
     this.messenger = messenger;
   }
 
-  public void count(CountRoster request, Callback<Counted> done) {
-    if (!request.cluster().equals(rosterPeers.cluster())
-        || rosterPeers.size() < request.brokers()) {
+  boolean hasRosterOf(CountRoster request) {
+    return request.cluster().equals(rosterPeers.cluster())
+        && rosterPeers.size() >= request.brokers();
+  }
+
+  void count(CountRoster request, Callback<Counted> done) {
+    if (!hasRosterOf(request)) {
       done.refuse(ErrorCode.UNAVAILABLE, "This broker does not have that roster.");
       return;
     }

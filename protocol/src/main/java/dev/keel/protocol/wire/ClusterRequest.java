@@ -87,9 +87,11 @@ public sealed interface ClusterRequest<R> extends Request<R> {
   /**
    * Asks a broker to show that it reaches a quorum of the roster, which has at least so many
    * brokers.
+   *
+   * @param exact whether it must ping the whole roster, and may not go by its latest probes
    */
   @Tag(560)
-  record CountRoster(ClusterId cluster, int brokers)
+  record CountRoster(ClusterId cluster, int brokers, boolean exact)
       implements ClusterRequest<CountRoster.Counted>, BetweenBrokers {
     /** The count began this long before the request arrived. */
     public record Counted(long ageNanos) {}
