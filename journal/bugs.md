@@ -114,6 +114,9 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [108](bugs/108-colliding-kafka-topics.md) | One Kafka request whose topic names had one hash code would stop the Kafka listener for over ten minutes | fixed |
 | [109](bugs/109-rollback-without-a-witness.md) | A restored disk whose only witness is down lets a seal leave out acknowledged records | **open** |
 | [110](bugs/110-restore-under-wrong-clocks.md) | After a restore under a majority of wrong clocks, a saved cursor skips new records | **open** |
+| [111](bugs/111-too-large-renumbers.md) | Python and Node stored records twice if a request was too large after a smaller one had gone unanswered | fixed |
+| [112](bugs/112-a-timeout-for-each-part.md) | In an outage, a Python or Node producer took a whole timeout for every few records | fixed |
+| [113](bugs/113-empty-page-before-the-end.md) | A Java reader's poll came back empty before it had reached the end | fixed |
 | [114](bugs/114-resent-records-in-a-tail.md) | A listed tail may end with records that their producer resent, and `republish` stores those twice | **open** |
 | [115](bugs/115-damage-inside-a-tail.md) | Damage inside an orphaned tail hid the intact records behind it | fixed |
 | [116](bugs/116-tail-of-the-last-second.md) | A tail is dropped unreported if its holder crashed within a second of the rolled-back writes | **open** |
@@ -125,6 +128,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [122](bugs/122-silence-raises-the-floor.md) | A named producer that was silent for two hours could no longer be repeated from its start | fixed |
 | [123](bugs/123-late-claim.md) | A late copy of a producer's claim stopped its name in a topic that had been made again | fixed |
 | [124](bugs/124-flood-of-listings.md) | A flood of requests for all topics stalled a broker's gateways | fixed |
+| [125](bugs/125-node-0-flips.md) | After a cut, librdkafka went back and forth between healthy listeners, and waited up to 9 s | **open** |
 
 ## Before the numbered list
 
