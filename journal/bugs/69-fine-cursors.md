@@ -17,5 +17,4 @@ The first budget had four holes:
 
 **Cost:** A vnode of 16 MiB holds about 8,000 small groups, so 64 vnodes hold 500,000. The budget is shared: a tenant that fills it keeps others from making groups there, or even adding members, until its own are deleted. A broker with a smaller heap than its peers' is not protected. There is a new Raft command, and a new item in the snapshot.
 
-The [limits on requests in progress](../../docs/overload.md) are still fixed, and suit the usual heap. With a variant of `FineCursorsIT` that does not wait for its joins' answers,
-two brokers of 512 MiB ran out of memory, probably for that reason. They started again and stayed up.
+A flood of such joins that does not wait for their answers is [bug 126](126-join-flood.md).

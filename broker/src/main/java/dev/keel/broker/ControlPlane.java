@@ -137,7 +137,12 @@ final class ControlPlane implements RpcHandler {
     this.groupRequests = new FairQueue(loop, MAX_REQUESTS_PER_TURN, RequestWaits.CONTROL_QUEUE);
     this.heartbeats = new FairQueue(loop, 2L * Heartbeat.MAX_BEATS, RequestWaits.CONTROL_QUEUE);
     this.server =
-        new RpcServer(loop, self, watermarks, brokersOnly ? new BrokersOnlyHandler(this) : this);
+        new RpcServer(
+            loop,
+            self,
+            watermarks,
+            brokersOnly ? new BrokersOnlyHandler(this) : this,
+            metadata.heapBytes());
     membership.onChange(peerLog::update);
     membership.onChange(this::update);
     peers.listen(peerLog);

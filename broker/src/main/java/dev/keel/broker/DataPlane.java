@@ -104,6 +104,7 @@ final class DataPlane implements RpcHandler {
       MajorityProof proof,
       TrafficMetrics traffic,
       Authenticator authenticator,
+      long heapBytes,
       RpcHandler control,
       Consumer<DiskId> onOtherRing) {
     PeerDirectory directory = PeerDirectory.of(() -> view);
@@ -132,7 +133,8 @@ final class DataPlane implements RpcHandler {
             ? new AccessEnforcer(loop, authenticator, this, writers::topicOf, subscriptions::endAll)
             : null;
     this.server =
-        new RpcServer(loop, identity.disk(), watermarks, enforcer == null ? this : enforcer);
+        new RpcServer(
+            loop, identity.disk(), watermarks, enforcer == null ? this : enforcer, heapBytes);
     this.watcher = new PeerWatcher(identity.disk(), peers);
   }
 

@@ -17,9 +17,15 @@ public final class RpcServer {
 
   /** Call this on {@code loop}, and give {@link #accept} to the network. */
   public RpcServer(Loop loop, DiskId self, WatermarkExchange watermarks, RpcHandler handler) {
+    this(loop, self, watermarks, handler, Long.MAX_VALUE);
+  }
+
+  /** The same, for a process whose heap may be too small for the usual limits. */
+  public RpcServer(
+      Loop loop, DiskId self, WatermarkExchange watermarks, RpcHandler handler, long heapBytes) {
     this.loop = loop;
     this.watermarks = watermarks;
-    this.connections = new ServerConnections(loop);
+    this.connections = new ServerConnections(loop, heapBytes);
 
     this.self = self;
     this.handler = handler;

@@ -18,6 +18,7 @@ import dev.keel.protocol.wire.CallHeader;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
+import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.runtime.Connection;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
@@ -274,10 +275,12 @@ public final class ServerConnection implements Connection.Handler {
   }
 
   private <R> void serve(long id, Request<R> request, long weight) {
+    // Brokers are not exempt: every coordinator passes its clients' cursors to a topic's leader.
+    boolean forVnode = request instanceof VnodeRequest && !(request instanceof BetweenBrokers);
     Callback<R> done =
         result -> {
           openBytes -= weight;
-          connections.opened(-weight);
+          connections.opened(-weight, forVnode);
           Frame answer =
               switch (result) {
                 case Result.Ok<R>(var reply) ->
@@ -292,9 +295,10 @@ public final class ServerConnection implements Connection.Handler {
         };
     boolean full =
         openBytes >= MAX_OPEN_BYTES
-            || (broker() == null && !connections.canAdmit(openBytes + weight));
+            || (broker() == null && !connections.canAdmit(openBytes + weight))
+            || (forVnode && !connections.canAdmitForVnode(openBytes + weight));
     openBytes += weight;
-    connections.opened(weight);
+    connections.opened(weight, forVnode);
     if (full) {
       done.refuse(ErrorCode.OVERLOADED, "The broker has too many requests in progress: slow down.");
     } else {

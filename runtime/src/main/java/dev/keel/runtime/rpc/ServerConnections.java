@@ -15,6 +15,9 @@ final class ServerConnections {
 
   private static final long MAX_OPEN_BYTES = 256 << 20;
 
+  /** Calls for vnodes may take one part in this many of the heap, since cursors decode large. */
+  private static final int VNODE_CALLS_HEAP_DIVISOR = 16;
+
   /** A client may always have this much in progress, so that other clients cannot starve it. */
   private static final long GUARANTEED_OPEN_BYTES = 16 << 10;
 
@@ -28,12 +31,15 @@ final class ServerConnections {
   private final Map<ServerConnection, Integer> all = new LinkedHashMap<>();
 
   private final Loop loop;
+  private final long maxVnodeCallBytes;
   private long openBytes;
+  private long vnodeCallBytes;
   private long sinceReviewBytes;
   private boolean reviewDue;
 
-  ServerConnections(Loop loop) {
+  ServerConnections(Loop loop, long heapBytes) {
     this.loop = loop;
+    this.maxVnodeCallBytes = Math.min(MAX_OPEN_BYTES, heapBytes / VNODE_CALLS_HEAP_DIVISOR);
   }
 
   void add(ServerConnection connection) {
@@ -53,8 +59,14 @@ final class ServerConnections {
     return openBytes < MAX_OPEN_BYTES || clientOpenBytes <= GUARANTEED_OPEN_BYTES;
   }
 
-  void opened(long bytes) {
+  /** The same for a client's call for a vnode, or one that a broker may be making for a client. */
+  boolean canAdmitForVnode(long callerOpenBytes) {
+    return vnodeCallBytes < maxVnodeCallBytes || callerOpenBytes <= GUARANTEED_OPEN_BYTES;
+  }
+
+  void opened(long bytes, boolean forVnode) {
     openBytes += bytes;
+    vnodeCallBytes += forVnode ? bytes : 0;
   }
 
   /**

@@ -118,6 +118,15 @@ public final class SimBroker {
 
   /** From its next start, it is a build that speaks these feature levels. */
   public void install(VersionRange featureLevels) {
+    reconfigure(settings.metadata(), featureLevels);
+  }
+
+  /** From its next start, it sizes its limits for this heap. */
+  public void setHeapBytes(long bytes) {
+    reconfigure(settings.metadata().withHeapBytes(bytes), settings.featureLevels());
+  }
+
+  private void reconfigure(MetadataSettings metadata, VersionRange featureLevels) {
     settings =
         new BrokerSettings(
             settings.id(),
@@ -128,7 +137,7 @@ public final class SimBroker {
             settings.seeds(),
             settings.lostAfter(),
             settings.storage(),
-            settings.metadata(),
+            metadata,
             featureLevels);
   }
 

@@ -7,13 +7,17 @@ import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest.Produce;
 import dev.keel.protocol.wire.Request;
+import dev.keel.protocol.wire.TopicRequest.CheckAcknowledged;
 import dev.keel.protocol.wire.VnodeRequest.ListGroups;
 import dev.keel.protocol.wire.VnodeRequest.ListTopics;
 import dev.keel.protocol.wire.VnodeRequest.Listing;
@@ -35,7 +39,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -118,6 +124,28 @@ class BusyServerTest {
   }
 
   @Test
+  void whatManyBrokersAskForTheirClientsIsBoundedTogether() {
+    long[] steps = LongStream.range(0, DecodedCursor.MAX_STEPS).toArray();
+    var check =
+        new CheckAcknowledged(new TopicName("t"), new TopicId(1), new StepFunction(steps, steps));
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      Client coordinator = new Client(new DiskId(2 + i));
+      Stream.generate(() -> coordinator.call(check)).limit(200).forEach(calls::add);
+      world.runFor(Duration.ofMillis(10));
+    }
+
+    var notForAVnode = new Client(new DiskId(10)).call(ENDLESS);
+    var modest = new Client(new DiskId(11)).call(URGENT);
+    world.runFor(Duration.ofMillis(10));
+
+    long held = calls.stream().filter(call -> !call.isDone()).count();
+    assertThat(held * steps.length * 2 * Long.BYTES).isBetween(128L << 20, 256L << 20);
+    assertThat(notForAVnode).isNotDone();
+    assertThat(modest).matches(this::isOk);
+  }
+
+  @Test
   void aPeerThatKeepsBeingWronglyGivenUpIsWaitedForLongerUntilItHasBeenCalm() {
     Client client = new Client();
 
@@ -152,8 +180,17 @@ class BusyServerTest {
   private final class Client {
     private final Host host = world.addMachine("client-" + clients++).start();
     private final Loop loop = host.newLoop("client");
-    private final ConnectionPool connections =
-        new ConnectionPool(loop, host.network(), Plane.DATA, null, disk -> Optional.empty());
+    private final ConnectionPool connections;
+
+    Client() {
+      this(null);
+    }
+
+    /** With a disk, it is a broker. */
+    Client(@Nullable DiskId self) {
+      connections =
+          new ConnectionPool(loop, host.network(), Plane.DATA, self, disk -> Optional.empty());
+    }
 
     <R> CompletableFuture<Result<R>> call(Request<R> request) {
       CompletableFuture<Result<R>> result = new CompletableFuture<>();
