@@ -4,9 +4,12 @@
 
 **Cause:** Each listener names itself as node 0, or a random seed [if it is cut off](78-gateway-failover.md). A failure makes librdkafka connect to several listeners, whose answers then disagree.
 Its debug log shows that each change of node 0's address drops that connection, and that the reconnect backoff grows, to 8 s.
+The other nodes' addresses change with it, so their connections drop too, and the client asks again. In that log nearly every change is between two healthy listeners, each naming itself, as they did before the fix of bug 78.
 
-**Open:** No fix has been tried. The check leaves `reconnect.backoff.max.ms` at its default. A lower one should shorten each wait, but that was not measured.
+**Open:** No fix has been tried, and none that is small was found. Listeners that agree must know which seeds are alive, and they know only their addresses; one choice for all would also send every producer to one listener.
+A fixed id for each seed would spare the other nodes, but librdkafka may then give node 0's connection another id. The fix of bug 78 stays: without it the wait was up to 10 s.
+The check leaves `reconnect.backoff.max.ms` at its default. A lower one should shorten each wait, but that was not measured.
 
-**Test:** None in `bin/test` yet. `checks/clients/check.py . --clients rdkafka --faults cut,cut --seconds 8 --target 2` shows it.
+**Test:** `LeaderAddressTest`, expected to fail, shows that two listeners disagree. `checks/clients/check.py . --clients rdkafka --faults cut,cut --seconds 8 --target 2` shows the wait.
 
 **Cost:** None.
