@@ -129,6 +129,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [123](bugs/123-late-claim.md) | A late copy of a producer's claim stopped its name in a topic that had been made again | fixed |
 | [124](bugs/124-flood-of-listings.md) | A flood of requests for all topics stalled a broker's gateways | fixed |
 | [125](bugs/125-node-0-flips.md) | After a cut, librdkafka went back and forth between healthy listeners, and waited up to 9 s | **open** |
+| [126](bugs/126-join-flood.md) | A flood of joins with large cursors exhausted the brokers' heaps | fixed |
 
 ## Before the numbered list
 
