@@ -8,7 +8,7 @@
 at the vnode or at the writer. A name that has expired gets a new incarnation, so a writer's memory of the old one drops nothing.
 
 At first a revival left a hole. A producer that outlived it went on to later numbers, and so vouched for its lost records: whoever sent those again had them acknowledged and dropped.
-Now a claim counts the topic's revivals, and one from before the last is neither honored nor reported under. A restore of the whole cluster from a backup is not counted, since no broker can tell it from a restart.
+Now a claim counts the topic's revivals, and one from before the last is neither honored nor reported under. A restore of the whole cluster from a backup is not counted, since no broker can tell it from a restart: that was [127](127-restore-and-a-running-name.md).
 
 **Test:** `SkippedNumbersTest`, `OfflineRangeTest.aNamedProducersLostRecordIsNotCalledADuplicate`, and `ManyProducersTest.aNameThatHasExpiredBeginsAfreshThoughItsSegmentIsStillOpen`.
 

@@ -364,15 +364,20 @@ final class PeerConnection implements Connection.Handler {
   }
 
   private void welcomed(Frame.Welcome welcome) {
+    if (shared.seenBoots().note(peer, requireNonNull(dialled), welcome)) {
+      shared.listeners().forEach(ConnectionPool.Listener::restored);
+    }
+    if (welcome.restored() && !unsent.isEmpty()) {
+      // These calls rest on what the restore has taken back, so their callers must think again.
+      fail();
+      return;
+    }
     state = State.UP;
     reportedLate = false;
     backoff.reset();
     detector.connected();
     unsent.forEach(this::send);
     unsent.clear();
-    if (shared.seenBoots().note(peer, requireNonNull(dialled), welcome)) {
-      shared.listeners().forEach(ConnectionPool.Listener::restored);
-    }
     report(ConnectionPool.Listener::up);
   }
 

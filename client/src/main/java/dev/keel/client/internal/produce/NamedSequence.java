@@ -36,6 +36,9 @@ final class NamedSequence {
   /** A report lets the vnode drop the steps of a history, so a long one brings it forward. */
   private static final int REPORT_AT_STEPS = 8;
 
+  private static final Failure RESTORED =
+      Failure.refused(ErrorCode.CONFLICT, "The cluster has been restored from a backup.");
+
   private final ClientSession session;
   private final TopicName topic;
   private final ProducerId name;
@@ -47,6 +50,7 @@ final class NamedSequence {
 
   private final List<Callback<Done>> awaitingReport = new ArrayList<>();
   private @Nullable NameClaim claim;
+  private int restoresAtClaim;
   private long storedBelow;
   private long reportedBelow;
   private long confirmedNanos;
@@ -73,7 +77,18 @@ final class NamedSequence {
 
   /** Whether the vnode that gave this history still knows the name as it was claimed. */
   boolean isKnownIn(ProducerHistory history) {
-    return claim != null && history.claim() != null && history.claim().continues(claim);
+    return claim != null
+        && !wasRestoredSince(restoresAtClaim)
+        && history.claim() != null
+        && history.claim().continues(claim);
+  }
+
+  /**
+   * A restore takes acknowledged records away, and the vnode cannot tell. Kafka's producers, whose
+   * names outlive the topic, never go back, so they are not disturbed.
+   */
+  private boolean wasRestoredSince(int restores) {
+    return session.restores() != restores && !rules.outlivesTopic();
   }
 
   /** Whether a record is acknowledged though an earlier one is not. */
@@ -108,6 +123,7 @@ final class NamedSequence {
         done.delegateFailure(
             granted -> {
               claim = granted;
+              restoresAtClaim = session.restores();
               reportedBelow = first;
               confirmedNanos = session.loop().nanoTime();
               done.ok(Done.DONE);
@@ -171,11 +187,16 @@ final class NamedSequence {
     reporting = true;
     long below = storedBelow;
     List<Callback<Done>> waiters = takeWaiters();
-    session.call(
-        new MarkStored(topic, name, reported, below),
-        result -> {
+    int restores = restoresAtClaim;
+    MarkStored report = new MarkStored(topic, name, reported, below);
+    session.callRebuilding(
+        () -> session.vnodeOf(report.lastHash()),
+        // An attempt that follows a restore vouches for nothing.
+        () -> wasRestoredSince(restores) ? new MarkStored(topic, name, reported, 0) : report,
+        answer -> {
+          Result<Done> result = wasRestoredSince(restores) ? Result.failed(RESTORED) : answer;
           reporting = false;
-          if (reported.equals(claim)) {
+          if (reported.equals(claim) && restores == restoresAtClaim) {
             noteReport(below, result);
           }
           waiters.forEach(done -> done.complete(result));

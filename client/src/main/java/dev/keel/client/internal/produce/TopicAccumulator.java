@@ -225,9 +225,9 @@ final class TopicAccumulator {
   }
 
   /**
-   * The topic no longer knows the name: it has expired, or the topic was made again or revived. A
-   * new claim could not tell a resend for one, and must not vouch for what was acknowledged before
-   * it.
+   * The topic no longer knows the name: it has expired, or the topic was made again, revived or
+   * restored. A new claim could not tell a resend for one, and must not vouch for what was
+   * acknowledged before it.
    */
   private void claimAgain() {
     requireNonNull(named).dropClaim();

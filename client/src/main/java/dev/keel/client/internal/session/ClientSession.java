@@ -62,6 +62,7 @@ public final class ClientSession {
   private final Set<Resource> resources = new LinkedHashSet<>();
   private final Set<Callback<?>> outstanding = new LinkedHashSet<>();
   private final CompletableFuture<Done> closed = new CompletableFuture<>();
+  private int restores;
 
   public ClientSession(
       Loop loop, Network network, List<Address> seeds, @Nullable AccessSecret secret) {
@@ -77,6 +78,7 @@ public final class ClientSession {
         new ConnectionPool.Listener() {
           @Override
           public void restored() {
+            restores++;
             loop.execute(() -> List.copyOf(resources).forEach(Resource::restored));
           }
         });
@@ -176,6 +178,11 @@ public final class ClientSession {
   /** Asks again for the vnode of such a hash, at a broker that seems to know of a split. */
   public void recheckVnode(long hash, DiskId broker) {
     discovery.recheck(hash, broker);
+  }
+
+  /** How many restores of the cluster from a backup this client has heard of. */
+  public int restores() {
+    return restores;
   }
 
   /** The cluster's limit, which is known once any call has been answered. */
