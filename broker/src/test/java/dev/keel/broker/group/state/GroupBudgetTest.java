@@ -15,6 +15,7 @@ import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.SharedFloor;
 import dev.keel.protocol.topic.TopicLayout;
 import dev.keel.protocol.topic.TopicName;
+import dev.keel.simulator.testing.ExpectedToFail;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -22,6 +23,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever entries are applied, the arrays and ranges of a vnode's groups stay within 16 MiB. */
 class GroupBudgetTest {
@@ -165,6 +168,24 @@ class GroupBudgetTest {
 
     assertThat(groups.all().stream().mapToLong(GroupBudgetTest::leastBytesOf).sum())
         .isLessThanOrEqualTo(limit);
+  }
+
+  /** Six brokers become five, which is the control, or three. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 3})
+  @ExpectedToFail(bug = 129, with = "the members of a group that existed", cases = 2)
+  void aMemberIsReplacedAfterTheClusterHasShrunk(int brokers) {
+    groups.apply(new GroupCommand.SetBudget(GroupBudget.limitFor(1L << 30, 64, 6)), TERM);
+    List<GroupName> names = names("old.", 3_500);
+    names.forEach(name -> join(name, StepFunction.ZERO));
+    groups.apply(new GroupCommand.SetBudget(GroupBudget.limitFor(1L << 30, 64, brokers)), TERM);
+
+    leave(names.getFirst());
+    join(names.getFirst(), StepFunction.ZERO);
+
+    assertThat(((Result.Ok<Group>) groups.find(names.getFirst())).value().members())
+        .as("the members of a group that existed")
+        .hasSize(1);
   }
 
   private static List<GroupName> names(String prefix, int count) {
