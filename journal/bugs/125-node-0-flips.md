@@ -6,8 +6,8 @@
 Its debug log shows that each change of node 0's address drops that connection, and that the reconnect backoff grows, to 8 s.
 The other nodes' addresses change with it, so their connections drop too, and the client asks again. In that log nearly every change is between two healthy listeners, each naming itself, as they did before the fix of bug 78.
 
-**Open:** No fix has been tried, and none that is small was found. Listeners that agree must know which seeds are alive, and they know only their addresses; one choice for all would also send every producer to one listener.
-A fixed id for each seed would spare the other nodes, but librdkafka may then give node 0's connection another id. The fix of bug 78 stays: without it the wait was up to 10 s.
+**Open:** Listeners that agree must know which seeds are alive, and they know only their addresses; one choice for all would also send every producer to one listener.
+A fixed id for each seed was tried: in one run of the command below the longest wait was 1.6 s. It was not kept: node 0's address still changes, and librdkafka may then give node 0's connection another id, whose effect on the order of batches is untested. The fix of bug 78 stays: without it the wait was up to 10 s.
 The check leaves `reconnect.backoff.max.ms` at its default. A lower one should shorten each wait, but that was not measured.
 
 **Test:** `LeaderAddressTest`, expected to fail, shows that two listeners disagree. `checks/clients/check.py . --clients rdkafka --faults cut,cut --seconds 8 --target 2` shows the wait.
