@@ -6,6 +6,7 @@
 
 **Fix:** a count still decides when its patience ends, but answers that come within 3 s of the ping complete it, and undo that verdict. The `MajorityProof` bounds a real minority as before.
 In the same run 17 brokers are mistaken at worst, and none after 14 s. So a few still refuse for some seconds on such a network.
+The longest mistakes were samples that erred, some twice running. So where gossip has found a bare quorum, a sample no longer gives a verdict of minority, and everybody is asked.
 
 **Test:** `NearlyEvenSplitTest.theLargerSideDoesNotTakeItselfForAMinorityForLong`.
 

@@ -122,7 +122,7 @@ public final class MajoritySampler {
     }
     if (inMinority) {
       attempts = 0;
-    } else if (proof.hasExpired(now + (inDoubt ? LEFT_IN_DOUBT_NANOS : LEFT_OTHERWISE_NANOS))
+    } else if (proof.hasExpired(now + (needsCount() ? LEFT_IN_DOUBT_NANOS : LEFT_OTHERWISE_NANOS))
         && now - nextAttemptNanos >= 0) {
       nextAttemptNanos = now + messenger.doubleIfSlow(BETWEEN_ATTEMPTS).toNanos();
       askForCount(now);
@@ -149,7 +149,12 @@ public final class MajoritySampler {
   }
 
   private boolean probesCarryProof() {
-    return !inDoubt && probeNanos.size() == PROBES;
+    return !needsCount() && probeNanos.size() == PROBES;
+  }
+
+  /** Only the living are probed, so near half the loss of too few to be sampled ends the quorum. */
+  private boolean needsCount() {
+    return inDoubt || rosterPeers.areFewToSpare();
   }
 
   private void doubt() {

@@ -95,6 +95,12 @@ public final class MinorityDetector {
       return answered.size() >= answersWanted && (sampled || rosterPeers.isQuorum(answered));
     }
 
+    /** A sample errs most where gossip has found a bare quorum. */
+    private boolean isNearlyEven() {
+      return silent.size() < SAMPLE_SIZE / 2 + SAMPLE_MARGIN
+          || (rosterPeers.isQuorumAlive() && rosterPeers.areFewToSpare());
+    }
+
     private void note(Broker peer, boolean reached) {
       outstanding--;
       if (!reached) {
@@ -105,7 +111,7 @@ public final class MinorityDetector {
       if (outstanding > 0 || !equals(underWay)) {
         return;
       }
-      if (sampled && silent.size() < SAMPLE_SIZE / 2 + SAMPLE_MARGIN) {
+      if (sampled && isNearlyEven()) {
         sampled = false;
         ask(rosterPeers.others(), rosterPeers.othersForHalf());
       } else {
@@ -191,9 +197,8 @@ public final class MinorityDetector {
   private boolean rumorsGiveCause() {
     long before = alive;
     alive = rosterPeers.othersAlive();
-    int half = rosterPeers.othersForHalf();
     // Probing at random is slow to find the last few who are gone, so near half any fall counts.
-    return !rosterPeers.isQuorumAlive() || (alive < before && alive < half + half / 4);
+    return !rosterPeers.isQuorumAlive() || (alive < before && rosterPeers.areFewToSpare());
   }
 
   /** A sample may have erred, and then none of those that it missed need ever answer. */

@@ -57,6 +57,12 @@ public final class RosterPeers {
     return selfOnRoster.get() ? half - 1 : half;
   }
 
+  /** Whether the others that gossip holds to be alive are little more than half, or fewer. */
+  boolean areFewToSpare() {
+    int half = othersForHalf();
+    return othersAlive() < half + half / 4;
+  }
+
   /** Whether the others that gossip holds to be alive make a {@linkplain #isQuorum quorum}. */
   boolean isQuorumAlive() {
     return quorumAlive.get();

@@ -27,14 +27,8 @@ class NearlyEvenSplitTest {
     List<MembershipNode> larger = nodes.subList(brokers / 2, brokers);
 
     world.partition(MembershipCluster.machines(smaller), MembershipCluster.machines(larger));
-    world.runFor(PROMISED);
 
-    Set<MembershipNode> late = new HashSet<>();
-    for (long step = 0; step < MembershipCluster.WHILE.dividedBy(STEP); step++) {
-      smaller.stream().filter(NearlyEvenSplitTest::serves).forEach(late::add);
-      world.runFor(STEP);
-    }
-    assertThat(late.size()).as("brokers of the smaller side that served after 5 s").isZero();
+    assertStopsInTime(world, smaller);
     world.runUntil(
         () -> larger.stream().allMatch(NearlyEvenSplitTest::serves), MembershipCluster.WHILE);
   }
@@ -58,6 +52,32 @@ class NearlyEvenSplitTest {
           .forEach(node -> mistaken.merge(node, STEP, Duration::plus));
     }
     assertThat(mistaken.values()).allMatch(time -> time.compareTo(PROMISED) < 0);
+  }
+
+  /** Nearly every probe is still answered, and the one suspicion is slow to come. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void aBareMajorityThatLosesOneMoreStopsWithinFiveSeconds(long seed) {
+    World world = new World(seed);
+    List<MembershipNode> nodes = formOnASlowNetwork(world, 61, 800);
+    nodes.subList(31, 61).forEach(node -> node.machine.kill());
+    world.runFor(Duration.ofSeconds(30));
+    assertThat(nodes.subList(0, 31)).allMatch(NearlyEvenSplitTest::serves);
+
+    nodes.get(30).machine.pause();
+
+    assertStopsInTime(world, nodes.subList(0, 30));
+  }
+
+  private static void assertStopsInTime(World world, List<MembershipNode> smaller) {
+    world.runFor(PROMISED);
+
+    Set<MembershipNode> late = new HashSet<>();
+    for (long step = 0; step < MembershipCluster.WHILE.dividedBy(STEP); step++) {
+      smaller.stream().filter(NearlyEvenSplitTest::serves).forEach(late::add);
+      world.runFor(STEP);
+    }
+    assertThat(late.size()).as("brokers of the smaller side that served after 5 s").isZero();
   }
 
   private static List<MembershipNode> formOnASlowNetwork(World world, int brokers, int millis) {
