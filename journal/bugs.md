@@ -130,6 +130,9 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [124](bugs/124-flood-of-listings.md) | A flood of requests for all topics stalled a broker's gateways | fixed |
 | [125](bugs/125-node-0-flips.md) | After a cut, librdkafka went back and forth between healthy listeners, and waited up to 9 s | **open** |
 | [126](bugs/126-join-flood.md) | A flood of joins with large cursors exhausted the brokers' heaps | fixed |
+| [127](bugs/127-restore-and-a-running-name.md) | After a restore of all brokers, a named producer that kept running vouched for the records that were taken away | fixed |
+| [128](bugs/128-bare-majority-loses-one-more.md) | With nearly half of the brokers down, the loss of one more left a minority serving after 5 s | fixed |
+| [129](bugs/129-budget-below-use.md) | After a cluster has shrunk, a vnode's groups can be over their budget, and then no member can be replaced | **open** |
 
 ## Before the numbered list
 

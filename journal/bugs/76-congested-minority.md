@@ -11,3 +11,4 @@ So a broker is late only if twelve probes in a row stay on its own side, and in 
 
 **Cost:** none when idle. At round trips of up to 0.8 s, gossip's frames double, to about 45 a second for each broker ([results](../results/nearly-even-split.txt)).
 Where round trips pass about 2 s, no count is fresh enough, and a majority refuses too. It was not measured on real brokers at scale.
+When round trips jump to 0.8 s, about a third of 201 simulated brokers refuse for 0.1 s each, within the first 3 s.
