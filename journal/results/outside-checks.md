@@ -18,3 +18,5 @@ The runs at 204c6c0b were on a busy machine: 32 cores, with a load of 29 to 62. 
 | be7bd481 | `clients --random 32`, with every kind but stop | 281808 | 32 of kill, pause, cut, isolate, two, blips, reset and member | 351,702 records acknowledged and stored, 23,343 commits | No wrong answer; no `--target` was given. With these faults under 3 s apart, one broker's made Java wait up to 1.9 s, Python and Node 2.3, HTTP 3.2, and both Kafka producers 6.5 |
 | be7bd481 | `clients --clients rdkafka --faults cut,cut --seconds 8 --target 2`, with librdkafka's debug log | 281809 | 6 cuts | 22,214 records acknowledged and stored | **Failed** on T1, with no wrong answer: librdkafka waited 8.8 s (bug 125) |
 | be7bd481 | `outside --seconds 170 --brokers 7 --zones --lost-after 10 --pace 0.6 --faults …` | 281710 | 12: pause 2; ambush, clock, drain, kill, outage, replace, swap, wake_alone, wipe, zone | 73,160 calls, 106,345 records acknowledged | None. Waits: 0.3 s and 1.9 s |
+| 080f8dd4 | `outside --seconds 240 --brokers 7 --zones --pace 0.6 --faults …` | 291701 | 23: wake_alone 3, lossy 2, wipe 2; ambush, clock, drain, flap, full, isolate, kill, kill_many, lose, minority, old_disk, outage, remove, replace, scatter, zone | 94,066 calls, 137,924 records acknowledged | None by the rules. Waits: 0.7 s and 1.3 s. Reported only: a minority took 9 writes, the last 1.4 s after its cut (bug 83) |
+| 080f8dd4 | `clients` | 291802 | 15: kill, stop, pause, cut and isolate, each of each broker for 12 s | 395,912 records acknowledged and stored, 48,082 commits | No wrong answer, and exit status 0, since no `--target` was given. **T1 was missed.** At a pause and an isolation librdkafka waited 4.2 s each, and Kafka's producer 12.2 and 13.3 (bug 78). At a cut librdkafka waited 10.2 s, which looks like bug 125 but was not traced. All other clients waited at most 1.4 s |
