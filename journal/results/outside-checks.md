@@ -2,6 +2,7 @@
 
 Every run of [the two tools](../../checks/README.md), in the order run, with none discarded. Append to the table.
 The runs at 204c6c0b were on a busy machine: 32 cores, with a load of 29 to 62. So were those from 8b68ee79 to be7bd481, whose `outside` runs had `KEEL_JAVA_OPTS=-XX:TieredStopAtLevel=1`.
+The runs at 080f8dd4 and 59118f00 had that option too, and a load of 31 to 46.
 
 | Commit | Tool and options | Seed | Faults | Counts | Breaches |
 |---|---|---|---|---|---|
@@ -20,3 +21,5 @@ The runs at 204c6c0b were on a busy machine: 32 cores, with a load of 29 to 62. 
 | be7bd481 | `outside --seconds 170 --brokers 7 --zones --lost-after 10 --pace 0.6 --faults …` | 281710 | 12: pause 2; ambush, clock, drain, kill, outage, replace, swap, wake_alone, wipe, zone | 73,160 calls, 106,345 records acknowledged | None. Waits: 0.3 s and 1.9 s |
 | 080f8dd4 | `outside --seconds 240 --brokers 7 --zones --pace 0.6 --faults …` | 291701 | 23: wake_alone 3, lossy 2, wipe 2; ambush, clock, drain, flap, full, isolate, kill, kill_many, lose, minority, old_disk, outage, remove, replace, scatter, zone | 94,066 calls, 137,924 records acknowledged | None by the rules. Waits: 0.7 s and 1.3 s. Reported only: a minority took 9 writes, the last 1.4 s after its cut (bug 83) |
 | 080f8dd4 | `clients` | 291802 | 15: kill, stop, pause, cut and isolate, each of each broker for 12 s | 395,912 records acknowledged and stored, 48,082 commits | No wrong answer, and exit status 0, since no `--target` was given. **T1 was missed.** At a pause and an isolation librdkafka waited 4.2 s each, and Kafka's producer 12.2 and 13.3 (bug 78). At a cut librdkafka waited 10.2 s, which looks like bug 125 but was not traced. All other clients waited at most 1.4 s |
+| 59118f00 | `outside --seconds 200 --brokers 3 --pace 0.6 --faults …` | 291303 | 15: bridge 2, minority 2; clock, full, kill, kill_all, old_disk, one_way, pause, remove, replace, wake_alone, wipe | 69,088 calls, 96,139 records acknowledged | None. The longest wait after a fault's end was 6.0 s |
+| 59118f00 | `outside --seconds 200 --brokers 5 --zones --pace 0.6 --faults …` | 291504 | 13: bridge 2; drain, kill_all, lose, one_way, outage, pause, replace, scatter, swap, wipe, zone | 61,371 calls, 103,102 records acknowledged | None. Waits: 0.6 s and 5.5 s. The status once took 44.2 s to get clean, with brokers lost after 30 s |
