@@ -1,7 +1,9 @@
 package dev.keel.broker.raft;
 
 import static dev.keel.protocol.Invariant.check;
+import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.raft.api.LogEnd;
 import dev.keel.broker.raft.api.RaftTransport;
 import dev.keel.broker.raft.api.RoleListener;
 import dev.keel.broker.raft.api.StateMachine;
@@ -15,11 +17,13 @@ import dev.keel.broker.raft.log.SeededRaftLog;
 import dev.keel.broker.raft.message.RaftEnvelope;
 import dev.keel.broker.raft.node.EntryApplier;
 import dev.keel.broker.raft.node.FollowerProgressTracker;
+import dev.keel.broker.raft.node.SurvivorLog;
 import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.ReplicaMove;
+import dev.keel.protocol.cluster.ReplicaRecovery;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
@@ -34,6 +38,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
@@ -83,7 +88,8 @@ public final class RaftHost {
 
   /**
    * Applies a group's latest replica set, which must be on disk already. If this disk's incarnation
-   * has ended, its replica is stopped and its Raft log deleted.
+   * has ended, its replica is stopped and its Raft log deleted. The survivor of a new recovery is
+   * stopped too, but keeps its log.
    *
    * @return whether the replica set gives this disk a replica that is yet to be {@link #start
    *     started}
@@ -92,8 +98,16 @@ public final class RaftHost {
     Optional<ReplicaIncarnation> incarnation = replicaSet.incarnationOf(self);
     RaftReplica<?, ?> replica = replicas.get(group);
     if (replica != null && incarnation.equals(Optional.of(replica.replicaSetView().self()))) {
-      replica.replicaSetView().update(replicaSet);
-      return false;
+      if (!isSurvivor(replicaSet)
+          || Objects.equals(
+              replicaSet.recovery(), replica.replicaSetView().replicaSet().recovery())) {
+        replica.replicaSetView().update(replicaSet);
+        return false;
+      }
+      replicas.remove(group);
+      unclaimedLogs.put(group, replica.saveLog());
+      replica.stop();
+      return true;
     }
     if (replica != null) {
       replicas.remove(group);
@@ -117,18 +131,45 @@ public final class RaftHost {
       StateMachine<C, R> machine,
       RoleListener<C, R> listener) {
     check(!replicas.containsKey(group), "a group is started once");
-    ReplicaSetView replicaSetView =
-        new ReplicaSetView(
-            group, replicaSet.incarnationOf(self).orElseThrow(), replicaSet, context.isFit());
-    Bytes opening = RaftLogRecord.CODEC.encode(new RaftLogRecord.Opened(replicaSetView.self()));
-    List<Bytes> records = unclaimedLogs.remove(group);
-    if (records == null || records.isEmpty() || !records.getFirst().equals(opening)) {
-      records = List.of(opening);
-      context.raftLogs().replace(group, records);
-    }
-    RaftLogRecovery recovery =
-        new RaftLogRecovery(replicaSetView, records, context.raftLogs().chunksOf(group));
-    replicas.put(group, new RaftReplica<>(context, recovery, commands, machine, listener));
+    check(!awaitsRecovery(group, replicaSet), "a survivor is recovered before it is started");
+    RaftLogRecovery log = openLog(group, replicaSet);
+    unclaimedLogs.remove(group);
+    replicas.put(group, new RaftReplica<>(context, log, commands, machine, listener));
+  }
+
+  /** Whether a replica that is yet to be started must first {@link #recover}. */
+  public boolean awaitsRecovery(VnodeId group, ReplicaSet replicaSet) {
+    return isSurvivor(replicaSet)
+        && !SurvivorLog.hasUndergone(
+            openLog(group, replicaSet), requireNonNull(replicaSet.recovery()));
+  }
+
+  /**
+   * Carries out the replica set's recovery on the survivor, in one atomic write. Its whole log is
+   * applied, committed or not, and then {@code command}, in a term far above any that was used.
+   *
+   * @param scratch an empty state machine, which must tell nobody of what it is given
+   */
+  public <C, R> void recover(
+      VnodeId group,
+      ReplicaSet replicaSet,
+      Codec<C> commands,
+      StateMachine<C, R> scratch,
+      C command) {
+    check(!hosts(group) && awaitsRecovery(group, replicaSet), "a recovery is carried out once");
+    replaceUnclaimed(
+        group,
+        SurvivorLog.force(
+            context,
+            openLog(group, replicaSet),
+            requireNonNull(replicaSet.recovery()),
+            new EntryApplier<>(commands, scratch, context.minBytesBetweenSnapshots()),
+            commands.encode(command)));
+  }
+
+  /** How far the replica here has come, if one is running. */
+  public Optional<LogEnd> logEndOf(VnodeId group) {
+    return Optional.ofNullable(replicas.get(group)).map(RaftReplica::logEnd);
   }
 
   /** Whether this disk has a Raft log for a group whose replica has not been started. */
@@ -150,8 +191,7 @@ public final class RaftHost {
             replicaSet,
             term,
             EntryApplier.firstSnapshot(state));
-    context.raftLogs().replace(group, records);
-    unclaimedLogs.put(group, records);
+    replaceUnclaimed(group, records);
   }
 
   /** Another broker that leads the group or is about to, as far as the replica here knows. */
@@ -203,6 +243,34 @@ public final class RaftHost {
   /** A connection to the peer is up, so whatever was waiting to try it again does so now. */
   public void reachable(DiskId peer) {
     replicas.values().forEach(replica -> replica.reachable(peer));
+  }
+
+  private boolean isSurvivor(ReplicaSet replicaSet) {
+    ReplicaRecovery recovery = replicaSet.recovery();
+    return recovery != null
+        && replicaSet.incarnationOf(self).equals(Optional.of(recovery.survivor()));
+  }
+
+  /**
+   * Reads the log of a replica that is yet to be started. That of an earlier incarnation is
+   * emptied.
+   */
+  private RaftLogRecovery openLog(VnodeId group, ReplicaSet replicaSet) {
+    ReplicaSetView replicaSetView =
+        new ReplicaSetView(
+            group, replicaSet.incarnationOf(self).orElseThrow(), replicaSet, context.isFit());
+    Bytes opening = RaftLogRecord.CODEC.encode(new RaftLogRecord.Opened(replicaSetView.self()));
+    List<Bytes> records = unclaimedLogs.get(group);
+    if (records == null || records.isEmpty() || !records.getFirst().equals(opening)) {
+      records = List.of(opening);
+      replaceUnclaimed(group, records);
+    }
+    return new RaftLogRecovery(replicaSetView, records, context.raftLogs().chunksOf(group));
+  }
+
+  private void replaceUnclaimed(VnodeId group, List<Bytes> records) {
+    context.raftLogs().replace(group, records);
+    unclaimedLogs.put(group, records);
   }
 
   private Optional<LeaderState<?, ?>> leaderStateOf(VnodeId group) {

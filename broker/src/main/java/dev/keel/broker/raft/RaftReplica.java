@@ -1,5 +1,6 @@
 package dev.keel.broker.raft;
 
+import dev.keel.broker.raft.api.LogEnd;
 import dev.keel.broker.raft.api.RoleListener;
 import dev.keel.broker.raft.api.StateMachine;
 import dev.keel.broker.raft.context.RaftContext;
@@ -14,11 +15,13 @@ import dev.keel.broker.raft.node.EmptyAppendFilter;
 import dev.keel.broker.raft.node.EntryApplier;
 import dev.keel.broker.raft.node.FlushBarrier;
 import dev.keel.broker.raft.node.MicroRaftNode;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.runtime.Deferred;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -119,6 +122,14 @@ final class RaftReplica<C, R> {
     node.stop();
     resign();
     listener.leaderIs(null);
+  }
+
+  List<Bytes> saveLog() {
+    return node.saveLog();
+  }
+
+  LogEnd logEnd() {
+    return node.logEnd();
   }
 
   void rewriteLog() {

@@ -18,6 +18,9 @@ final class ListStateMachine implements StateMachine<ListCommand, Integer> {
   /** A command that breaks the state machine. */
   static final long POISON = -1;
 
+  /** The command of a recovery, which is listed as the negative of its term. */
+  static final ListCommand RECOVERED = new ListCommand(0, Term.NONE, Bytes.EMPTY);
+
   private static final int IDS_PER_PAGE = 500;
 
   private record Page(List<Long> ids) {}
@@ -41,6 +44,10 @@ final class ListStateMachine implements StateMachine<ListCommand, Integer> {
 
   @Override
   public Result<Integer> apply(ListCommand command, Term term) {
+    if (command.equals(RECOVERED)) {
+      write(-term.value());
+      return Result.ok(ids.size());
+    }
     check(command.id() != POISON, "no note is poisoned");
     check(command.term().equals(term), "a command is applied in the term that proposed it");
     write(command.id());

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaMove;
+import dev.keel.protocol.cluster.ReplicaRecovery;
 import dev.keel.protocol.cluster.ReplicaSet;
+import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Result;
 import dev.keel.simulator.World;
@@ -13,6 +15,7 @@ import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +34,7 @@ final class RaftCluster {
   private final StorageSettings settings;
   private long epoch;
   private final List<RaftHistory> histories = new ArrayList<>();
+  private final Map<ReplicaRecovery, RaftHistory> recoveredHistories = new HashMap<>();
 
   RaftCluster(long seed, int nodeCount, int groupCount, StorageSettings settings) {
     world = new World(seed);
@@ -84,7 +88,8 @@ final class RaftCluster {
   }
 
   void join(RaftMachine node, VnodeId group) {
-    node.learn(group, node.saved(group).orElse(replicaSet(group)), history(group));
+    ReplicaSet known = node.saved(group).orElse(replicaSet(group));
+    node.learn(group, known, history(group, known));
   }
 
   ReplicaSet replicaSet(VnodeId group) {
@@ -104,6 +109,14 @@ final class RaftCluster {
             out.stream().map(RaftMachine::disk).toList(),
             false);
     replicaSets.put(group, replicaSet(group).with(move));
+  }
+
+  /** Orders a recovery, with no knowledge of the group's term. No node knows of it yet. */
+  void recover(VnodeId group, RaftMachine survivor, List<RaftMachine> newcomers) {
+    List<DiskId> disks = newcomers.stream().map(RaftMachine::disk).toList();
+    RaftHistory before = history(group);
+    replicaSets.put(group, replicaSet(group).recovered(survivor.disk(), disks, ++epoch, Term.NONE));
+    recoveredHistories.put(requireNonNull(replicaSet(group).recovery()), before.afterRecovery());
   }
 
   void callOff(VnodeId group) {
@@ -177,7 +190,11 @@ final class RaftCluster {
   }
 
   RaftHistory history(VnodeId group) {
-    return histories.get(group.value());
+    return history(group, replicaSet(group));
+  }
+
+  private RaftHistory history(VnodeId group, ReplicaSet known) {
+    return recoveredHistories.getOrDefault(known.recovery(), histories.get(group.value()));
   }
 
   /** The node that leads in the latest term that anyone has led, if it still does. */

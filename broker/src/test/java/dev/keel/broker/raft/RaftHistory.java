@@ -21,6 +21,14 @@ final class RaftHistory {
   private long commands;
   private int acknowledged;
 
+  /** The history of a recovered group, which may lack what this has, but repeats no id or term. */
+  RaftHistory afterRecovery() {
+    RaftHistory next = new RaftHistory();
+    next.leaders.putAll(leaders);
+    next.commands = commands + 1_000_000;
+    return next;
+  }
+
   long nextId() {
     return ++commands;
   }

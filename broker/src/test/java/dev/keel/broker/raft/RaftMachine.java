@@ -14,6 +14,7 @@ import dev.keel.storage.Storage;
 import dev.keel.storage.StorageSettings;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -63,7 +64,8 @@ final class RaftMachine {
     ReplicaSet old = savedMap.put(group, replicaSet);
     if (replicaSet.incarnationOf(disk).isEmpty()
         || old == null
-        || !old.incarnationOf(disk).equals(replicaSet.incarnationOf(disk))) {
+        || !old.incarnationOf(disk).equals(replicaSet.incarnationOf(disk))
+        || !Objects.equals(old.recovery(), replicaSet.recovery())) {
       process().probes().remove(group);
     }
     ReplicaProbe replica =
@@ -73,6 +75,14 @@ final class RaftMachine {
     tell(
         raft -> {
           if (raft.update(group, replicaSet)) {
+            if (raft.awaitsRecovery(group, replicaSet)) {
+              raft.recover(
+                  group,
+                  replicaSet,
+                  Codec.of(ListCommand.class),
+                  new ListStateMachine(new RaftHistory()),
+                  ListStateMachine.RECOVERED);
+            }
             raft.start(
                 group, replicaSet, Codec.of(ListCommand.class), replica.stateMachine(), replica);
           }

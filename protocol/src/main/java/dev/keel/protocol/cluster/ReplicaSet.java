@@ -11,17 +11,23 @@ import org.jspecify.annotations.Nullable;
  * long as it is among the {@link #hosts}.
  *
  * @param replicas those before any {@code move}. The first that is fit leads
- * @param epoch of the latest move, ended or not
+ * @param epoch of the latest move or recovery, ended or not
  * @param initialVoters the voters with which the group's log begins
+ * @param recovery the latest, ended or not
  */
 public record ReplicaSet(
     List<ReplicaIncarnation> replicas,
     @Nullable ReplicaMove move,
     long epoch,
-    List<DiskId> initialVoters) {
+    List<DiskId> initialVoters,
+    @Nullable ReplicaRecovery recovery) {
   public static ReplicaSet initial(List<DiskId> disks) {
     return new ReplicaSet(
-        disks.stream().map(ReplicaIncarnation::initial).toList(), null, 0, List.copyOf(disks));
+        disks.stream().map(ReplicaIncarnation::initial).toList(),
+        null,
+        0,
+        List.copyOf(disks),
+        null);
   }
 
   public List<DiskId> disks() {
@@ -53,7 +59,7 @@ public record ReplicaSet(
   }
 
   public ReplicaSet with(ReplicaMove ordered) {
-    return new ReplicaSet(replicas, ordered, ordered.epoch(), initialVoters);
+    return new ReplicaSet(replicas, ordered, ordered.epoch(), initialVoters, recovery);
   }
 
   /** The replica set once any move has been made. */
@@ -61,12 +67,30 @@ public record ReplicaSet(
     List<DiskId> out = move == null ? List.of() : move.out();
     List<ReplicaIncarnation> staying =
         hosts().stream().filter(host -> !out.contains(host.disk())).toList();
-    return new ReplicaSet(staying, null, epoch, initialVoters);
+    return new ReplicaSet(staying, null, epoch, initialVoters, recovery);
   }
 
   /** The replica set once its move has been undone. */
   public ReplicaSet unmoved() {
-    return new ReplicaSet(replicas, null, epoch, initialVoters);
+    return new ReplicaSet(replicas, null, epoch, initialVoters, recovery);
+  }
+
+  /**
+   * The replica set in which {@code survivor} keeps its log, and every other incarnation has ended.
+   * If it is not among the hosts, the group begins again with nothing.
+   *
+   * @param mapEpoch of the map that will have this replica set
+   * @param highestKnown the latest term of the group that anyone has heard of
+   */
+  public ReplicaSet recovered(
+      DiskId survivor, List<DiskId> newcomers, long mapEpoch, Term highestKnown) {
+    List<ReplicaIncarnation> voters = new ArrayList<>();
+    voters.add(incarnationOf(survivor).orElse(new ReplicaIncarnation(survivor, mapEpoch)));
+    newcomers.forEach(disk -> voters.add(new ReplicaIncarnation(disk, mapEpoch)));
+    Term last =
+        recovery != null && recovery.term().isAfter(highestKnown) ? recovery.term() : highestKnown;
+    var order = new ReplicaRecovery(mapEpoch, List.copyOf(voters), ReplicaRecovery.farAbove(last));
+    return new ReplicaSet(order.voters(), null, mapEpoch, initialVoters, order);
   }
 
   public ReplicaSet ledBy(DiskId leader) {
@@ -74,6 +98,6 @@ public record ReplicaSet(
         replicas.stream()
             .sorted(Comparator.comparing(replica -> !replica.disk().equals(leader)))
             .toList();
-    return new ReplicaSet(reordered, move, epoch, initialVoters);
+    return new ReplicaSet(reordered, move, epoch, initialVoters, recovery);
   }
 }

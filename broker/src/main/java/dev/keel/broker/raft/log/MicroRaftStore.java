@@ -62,8 +62,8 @@ public final class MicroRaftStore implements RaftStore {
     }
   }
 
-  /** Replaces the Raft log with the fewest records that say the same. */
-  public void rewrite(RaftState state) {
+  /** Replaces the Raft log with the fewest records that say the same, and returns them. */
+  public List<Bytes> rewrite(RaftState state) {
     RaftLog log = state.log();
     List<RaftLogRecord> records = new ArrayList<>();
     records.add(new Opened(replicaSetView.self()));
@@ -87,8 +87,9 @@ public final class MicroRaftStore implements RaftStore {
     for (long index = log.snapshotIndex() + 1; index <= log.lastLogOrSnapshotIndex(); index++) {
       records.add(Entry.of(log.getLogEntry(index)));
     }
-    raftLogs.replace(
-        replicaSetView.group(), records.stream().map(RaftLogRecord.CODEC::encode).toList());
+    List<Bytes> encoded = records.stream().map(RaftLogRecord.CODEC::encode).toList();
+    raftLogs.replace(replicaSetView.group(), encoded);
+    return encoded;
   }
 
   @Override

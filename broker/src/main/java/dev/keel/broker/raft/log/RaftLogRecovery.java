@@ -11,6 +11,7 @@ import dev.keel.broker.raft.log.RaftLogRecord.TermAndVote;
 import dev.keel.broker.raft.log.RaftLogRecord.Truncated;
 import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
+import dev.keel.protocol.cluster.Term;
 import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.log.SnapshotEntry;
 import io.microraft.persistence.RestoredRaftState;
@@ -44,13 +45,34 @@ public final class RaftLogRecovery {
   }
 
   private void append(Entry entry) {
-    long snapshotIndex = snapshot == null ? 0 : snapshot.index();
-    check(entry.index() == snapshotIndex + entries.size() + 1, "a Raft log has no gaps");
+    check(entry.index() == lastIndex() + 1, "a Raft log has no gaps");
     entries.add(entry);
   }
 
   public ReplicaSetView replicaSetView() {
     return replicaSetView;
+  }
+
+  public Term term() {
+    return new Term(termAndVote.term());
+  }
+
+  public long lastIndex() {
+    return (snapshot == null ? 0 : snapshot.index()) + entries.size();
+  }
+
+  /** Those after the snapshot. */
+  public List<Entry> entries() {
+    return entries;
+  }
+
+  /** None, if there is no snapshot. */
+  public List<Bytes> snapshotChunks() {
+    return snapshot == null
+        ? List.of()
+        : snapshot.chunks().stream()
+            .map(number -> requireNonNull(chunks.get(number), "a Raft log's snapshot is whole"))
+            .toList();
   }
 
   public RestoredRaftState state() {
@@ -76,8 +98,7 @@ public final class RaftLogRecovery {
 
   private SnapshotEntry load(Snapshot stored) {
     List<SnapshotChunk> loaded = new ArrayList<>();
-    for (long number : stored.chunks()) {
-      Bytes state = requireNonNull(chunks.get(number), "a Raft log's snapshot is whole");
+    for (Bytes state : snapshotChunks()) {
       loaded.add(
           new NumberedChunk(
                   stored.index(),

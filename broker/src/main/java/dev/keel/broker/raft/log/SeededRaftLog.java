@@ -25,17 +25,29 @@ public final class SeededRaftLog {
       ReplicaSet replicaSet,
       Term term,
       List<Bytes> chunks) {
-    int raftTerm = Math.toIntExact(term.value());
     RaftConfiguration voters = RaftConfiguration.initial(replicaSet.initialVoters());
+    return of(raftLogs, group, owner, INDEX, term, voters, chunks);
+  }
+
+  /** The same, for a snapshot that stands for a whole earlier log. */
+  public static List<Bytes> of(
+      RaftLogStore raftLogs,
+      VnodeId group,
+      ReplicaIncarnation owner,
+      long index,
+      Term term,
+      RaftConfiguration voters,
+      List<Bytes> chunks) {
+    int raftTerm = Math.toIntExact(term.value());
     List<RaftLogRecord> records = new ArrayList<>();
     records.add(new RaftLogRecord.Opened(owner));
     records.add(new RaftLogRecord.TermAndVote(raftTerm, null));
     records.add(
         new RaftLogRecord.Snapshot(
-            INDEX,
+            index,
             raftTerm,
             voters,
-            new SnapshotChunkStore(raftLogs, group).replace(INDEX, chunks)));
+            new SnapshotChunkStore(raftLogs, group).replace(index, chunks)));
     return records.stream().map(RaftLogRecord.CODEC::encode).toList();
   }
 

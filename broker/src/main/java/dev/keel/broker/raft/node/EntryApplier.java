@@ -7,6 +7,7 @@ import dev.keel.broker.raft.log.RaftEntryPayload;
 import dev.keel.broker.raft.log.RaftEntryPayload.Commands;
 import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.ReplicaMove;
+import dev.keel.protocol.cluster.ReplicaRecovery;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.result.Result;
 import dev.keel.runtime.Network;
@@ -27,14 +28,19 @@ public final class EntryApplier<C, R> implements io.microraft.statemachine.State
 
   private static final long MIN_BYTES_WORTH_COMPACTING = 64 << 10;
 
-  /** The first chunk of a snapshot. The state machine's own chunks follow it. */
-  record SnapshotHeader(@Nullable ReplicaMove committedMove) {}
+  /**
+   * The first chunk of a snapshot. The state machine's own chunks follow it.
+   *
+   * @param recoveryEpoch that of the last {@link ReplicaRecovery} that this state went through
+   */
+  record SnapshotHeader(@Nullable ReplicaMove committedMove, long recoveryEpoch) {}
 
   private final Codec<C> codec;
   private final StateMachine<C, R> machine;
   private final long minBytesBetweenSnapshots;
   private final Set<Bytes> lastChunks = Collections.newSetFromMap(new IdentityHashMap<>());
   private @Nullable ReplicaMove committedMove;
+  private long recoveryEpoch;
 
   /** The size of the last snapshot's new chunks, which is what the next is expected to cost. */
   private long snapshotBytes;
@@ -50,8 +56,18 @@ public final class EntryApplier<C, R> implements io.microraft.statemachine.State
 
   /** The chunks of the snapshot with which a new group's log begins. */
   public static List<Bytes> firstSnapshot(List<Bytes> stateChunks) {
-    Bytes header = Codec.of(SnapshotHeader.class).encode(new SnapshotHeader(null));
+    Bytes header = Codec.of(SnapshotHeader.class).encode(new SnapshotHeader(null, 0));
     return Stream.concat(Stream.of(header), stateChunks.stream()).toList();
+  }
+
+  static SnapshotHeader headerOf(List<?> chunks) {
+    return Codec.of(SnapshotHeader.class).decode((Bytes) chunks.getFirst());
+  }
+
+  /** It counts as a move that has been made, so that no earlier one is taken up again. */
+  void noteRecovery(ReplicaRecovery recovery) {
+    recoveryEpoch = recovery.epoch();
+    committedMove = new ReplicaMove(recovery.epoch(), List.of(), List.of(), false);
   }
 
   /** The latest move that has been committed. */
@@ -102,14 +118,16 @@ public final class EntryApplier<C, R> implements io.microraft.statemachine.State
     throwIfFailed();
     List<Bytes> stateChunks = machine.snapshot();
     measure(stateChunks);
-    chunks.accept(Codec.of(SnapshotHeader.class).encode(new SnapshotHeader(committedMove)));
+    chunks.accept(
+        Codec.of(SnapshotHeader.class).encode(new SnapshotHeader(committedMove, recoveryEpoch)));
     stateChunks.forEach(chunks);
   }
 
   @Override
   public void installSnapshot(long index, List<Object> chunks) {
-    committedMove =
-        Codec.of(SnapshotHeader.class).decode((Bytes) chunks.getFirst()).committedMove();
+    SnapshotHeader header = headerOf(chunks);
+    committedMove = header.committedMove();
+    recoveryEpoch = header.recoveryEpoch();
     List<Bytes> stateChunks = chunks.stream().skip(1).map(Bytes.class::cast).toList();
     measure(stateChunks);
     machine.restore(stateChunks);

@@ -3,6 +3,7 @@ package dev.keel.broker.raft.node;
 import static dev.keel.protocol.Invariant.check;
 
 import dev.keel.broker.limits.RaftTimings;
+import dev.keel.broker.raft.api.LogEnd;
 import dev.keel.broker.raft.context.RaftContext;
 import dev.keel.broker.raft.context.ReplicaSetView;
 import dev.keel.broker.raft.log.MicroRaftModels;
@@ -15,6 +16,7 @@ import dev.keel.broker.raft.log.ReplicaEndpoint;
 import dev.keel.broker.raft.log.UnflushedWrites;
 import dev.keel.broker.raft.message.InboundRpcConverter;
 import dev.keel.broker.raft.message.RaftRpc;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
@@ -166,6 +168,15 @@ public final class MicroRaftNode {
     } else {
       store.rewrite(raft.state());
     }
+  }
+
+  /** The records of the Raft log, from which another node can be started. */
+  public List<Bytes> saveLog() {
+    return store.rewrite(raft.state());
+  }
+
+  public LogEnd logEnd() {
+    return new LogEnd(term(), new Term(lastEntry().getTerm()), lastEntry().getIndex());
   }
 
   public void drainOutbox(BiConsumer<ReplicaIncarnation, RaftRpc> send) {
