@@ -6,6 +6,6 @@
 
 **Fix:** Only a seal records a possible tail, for each copy that it did not hear from, and only a verdict removes it. Every path that deletes a copy asks `PossibleTails`. Any other copy is discarded like the rest, however long it is. See [the design](../orphaned-tails.md).
 
-**Test:** `DismissedTailTest` and `ClearedTailTest`. `keel-lab simulate` now fails a run that ends with a listed tail, and its operator discards none.
+**Test:** `DismissedTailTest` and `ClearedTailTest`. `keel-lab simulate` now fails a run that ends with a listed tail, and its operator discards none. The first reproduction, `DrainSeedsTest`, ran those two seeds. It is not kept, since any change gives a seed another run; `ClearedTailTest` scripts their cause.
 
 **Cost:** the formats of `Fence`'s reply, `FinishSeal`, the replica tasks, sealed segments and snapshots changed. A failover records about 200 bytes for each segment until its writer is back.

@@ -7,6 +7,8 @@ import dev.keel.client.Start;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.group.GroupCalls;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
 import java.io.IOException;
@@ -17,6 +19,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -30,6 +33,7 @@ class ManyStreamsIT {
   private static final int TOPICS = 20_000;
   private static final int GROUPS = 60_000;
   private static final int IN_FLIGHT = 500;
+  private static final int ATTEMPTS = 3;
 
   @Test
   void threeBrokersHoldAllOfTidewatersTopicsAndGroups() throws IOException {
@@ -66,10 +70,24 @@ class ManyStreamsIT {
       if (inFlight.size() == IN_FLIGHT) {
         inFlight.removeFirst().join();
       }
-      inFlight.add(call.apply(i));
+      int number = i;
+      inFlight.add(retrying(ATTEMPTS, () -> call.apply(number).thenRun(() -> {})));
     }
     inFlight.forEach(CompletableFuture::join);
     System.out.printf("Made %d %s in %.1f s%n", count, what, (System.nanoTime() - began) / 1e9);
+  }
+
+  /** A timeout is a legal answer, and cold JVMs on a busy machine give some. */
+  private static CompletableFuture<Void> retrying(
+      int attempts, Supplier<CompletableFuture<Void>> call) {
+    return call.get()
+        .exceptionallyCompose(
+            failure ->
+                attempts > 1
+                        && failure.getCause() instanceof KeelException keel
+                        && keel.code() == ErrorCode.UNAVAILABLE
+                    ? retrying(attempts - 1, call)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private static long count(DevClusterFixture.Broker broker, String directory) throws IOException {
