@@ -4,8 +4,9 @@
 
 **Cause:** A cluster hails the addresses at which its brokers once were, and a broker with no cluster adopted the map of whoever pinged it.
 
-**Fix:** A first map must come from a seed, or its roster must have this broker's id and address, or a broker that it met while neither had a cluster (`GossipMessenger.adopt`).
+**Fix:** A first map must come from a seed, or its roster must have this broker's id and address (`GossipMessenger.adopt`).
+At first it was also enough to have met one of the roster's brokers while neither had a cluster. A review showed that a new broker whose seeds still named the reused address then captured the strangers.
 
 **Test:** `ReusedAddressTest`.
 
-**Cost:** None.
+**Cost:** A broker that is not a founder joins only once one of its own seeds has the cluster.

@@ -5,7 +5,8 @@
 **Cause:** Only the broker itself remembered its removal, and only if it had seen the map in which it was draining.
 
 **Fix:** The root remembers the epoch of each of the last 2,048 removals, and refuses a boot that began before it. A boot learns that epoch from its peers in the rollback check. The broker's own bookkeeping is gone.
+A review found that a broker which had started while cut off learnt the epoch only after its removal, and rejoined. So only the answers of a boot's first 10 s count, and the map on its disk.
 
 **Test:** `RemovedWhileAwayTest`.
 
-**Cost:** Format: a field in the root's snapshot, and one in `RegisterBroker`.
+**Cost:** Format: a field in the root's snapshot, and one in `RegisterBroker`. A removed broker that is started again to join anew, and reaches no peer for 10 s, may need another start.

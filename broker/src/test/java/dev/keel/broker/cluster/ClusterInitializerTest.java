@@ -91,7 +91,10 @@ class ClusterInitializerTest {
   @SeededTest
   void aBrokerThatDiedBeforehandIsLeftOut(long seed) {
     var world = new World(seed);
-    List<MembershipNode> nodes = byDisk(MembershipCluster.start(world, "a", 4));
+    List<MembershipNode> all =
+        IntStream.range(0, 4).mapToObj(i -> new MembershipNode(world, "a" + i, "a" + i)).toList();
+    all.forEach(node -> node.start(all.get(0), all.get(1), all.get(2)));
+    List<MembershipNode> nodes = byDisk(all);
     world.runFor(MOMENT);
     nodes.getFirst().machine.kill();
     world.runFor(WHILE);
@@ -168,8 +171,12 @@ class ClusterInitializerTest {
     nodes.getFirst().ask(INIT);
     nodes.getLast().ask(INIT);
 
-    assertThat(clustersOf(nodes)).hasSize(1);
+    // One side lacks most of the brokers, and the other the seed.
+    assertThat(clustersOf(nodes)).isEmpty();
     world.heal();
+    world.runFor(WHILE);
+    nodes.getLast().ask(INIT);
+    assertThat(clustersOf(nodes)).hasSize(1);
     world.runUntil(() -> allSeeEachOther(nodes), WHILE);
   }
 
@@ -190,6 +197,26 @@ class ClusterInitializerTest {
     assertThat(clustersOf(nodes)).hasSize(1);
     world.heal();
     world.runUntil(() -> allSeeEachOther(nodes), WHILE);
+  }
+
+  @SeededTest
+  void norDoesASeedThatBothSidesHaveMetCountForBoth(long seed) {
+    var world = new World(seed);
+    List<MembershipNode> nodes =
+        IntStream.range(0, 7).mapToObj(i -> new MembershipNode(world, "a" + i, "a" + i)).toList();
+    MembershipNode[] seeds = {nodes.get(0), nodes.get(3), nodes.get(4)};
+    nodes.subList(0, 4).forEach(node -> node.start(seeds));
+    world.runFor(MOMENT);
+    world.partition(
+        MembershipCluster.machines(nodes.subList(0, 3)),
+        MembershipCluster.machines(nodes.subList(3, 7)));
+    nodes.subList(4, 7).forEach(node -> node.start(seeds));
+    world.runFor(WHILE);
+
+    nodes.getFirst().ask(INIT);
+    nodes.getLast().ask(INIT);
+
+    assertThat(clustersOf(nodes)).hasSize(1);
   }
 
   @SeededTest

@@ -28,7 +28,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,8 +106,8 @@ public final class ClusterInitializer {
   }
 
   /**
-   * Some seeds may have died, or never have started. But most must answer or have been met, so that
-   * brokers with the same seeds have one in common, even after a restart has made them forget.
+   * Some seeds may have died, or never have started. But most must answer now, so that brokers with
+   * the same seeds have one in common. One that was met earlier may be on a rival's side.
    */
   private void askSeeds(Callback<?> refused, Runnable noneHasACluster) {
     List<Address> distinct = seeds.stream().distinct().toList();
@@ -116,10 +115,7 @@ public final class ClusterInitializer {
         distinct,
         gossipMessenger::canvass,
         answers -> {
-          long found =
-              IntStream.range(0, distinct.size())
-                  .filter(i -> answers.get(i) instanceof Result.Ok || hasMet(distinct.get(i)))
-                  .count();
+          int found = Gather.values(answers).size();
           if (answers.stream()
               .flatMap(ClusterInitializer::failureIn)
               .anyMatch(failure -> failure.code() == ErrorCode.CONFLICT)) {
@@ -127,16 +123,12 @@ public final class ClusterInitializer {
           } else if (!distinct.isEmpty() && 2 * found <= distinct.size()) {
             refused.fail(
                 notYet(
-                    "Only %d of the %d seeds have been found: start the rest, or correct --seeds."
+                    "Only %d of the %d seeds have answered: start the rest, or correct --seeds."
                         .formatted(found, distinct.size())));
           } else {
             noneHasACluster.run();
           }
         });
-  }
-
-  private boolean hasMet(Address seed) {
-    return members.all().stream().anyMatch(member -> member.address().equals(seed));
   }
 
   private void decide(Init init, Set<DiskId> heard, Callback<ClusterMap> done) {

@@ -53,6 +53,9 @@ public final class StartupRollbackCheck {
    */
   private static final Duration RECHECK_DELAY = Duration.ofSeconds(2);
 
+  /** A start that was cut off for longer may have begun before a removal that its peers know of. */
+  private static final Duration DATES_THE_START_FOR = Duration.ofSeconds(10);
+
   private enum State {
     ASKING,
     WAITING,
@@ -75,6 +78,7 @@ public final class StartupRollbackCheck {
   private final Set<BrokerId> disputing = new HashSet<>();
   private final Set<BrokerId> dueAgain = new HashSet<>();
   private State state;
+  private final long startNanos;
   private long quorumNanos;
   private long startEpoch;
 
@@ -96,6 +100,8 @@ public final class StartupRollbackCheck {
     this.onRollback = onRollback;
     this.onMustStop = onMustStop;
     this.state = identity.isNew() ? State.PASSED : State.ASKING;
+    this.startNanos = loop.nanoTime();
+    this.startEpoch = identity.map() == null ? 0 : identity.map().epoch();
   }
 
   /**
@@ -116,7 +122,7 @@ public final class StartupRollbackCheck {
     return state == State.PASSED;
   }
 
-  /** The latest epoch of the map that a peer had when the check passed. */
+  /** The latest epoch of the map that this disk or a peer had when this boot began. */
   public long startEpoch() {
     return startEpoch;
   }
@@ -215,7 +221,7 @@ public final class StartupRollbackCheck {
 
   private void count(CheckDisk.Verdict verdict, boolean peerIsBehind) {
     BrokerId peer = verdict.peer();
-    if (!hasPassed()) {
+    if (!hasPassed() && loop.nanoTime() - startNanos < DATES_THE_START_FOR.toNanos()) {
       startEpoch = Math.max(startEpoch, verdict.epoch());
     }
     if (peerIsBehind) {

@@ -248,22 +248,20 @@ public final class GossipMessenger {
 
   /**
    * A first map ties the disk to its cluster for good, and a cluster also calls the addresses at
-   * which its brokers once were. So the map must come from a seed, or have on its roster this
-   * broker, or one that it met while neither had a cluster.
+   * which its brokers once were. So the map must come from a seed, or have this broker on its
+   * roster. To have met one of its brokers is not enough: that one's seeds may be out of date.
    */
   private void adopt(ClusterMap map, Address from, boolean isSeed) {
-
     if (saved.hasOrIsSavingMap()) {
       saved.offer(map);
-    } else if (isSeed || map.roster().stream().anyMatch(this::isSelfOrFellow)) {
+    } else if (isSeed || map.roster().stream().anyMatch(this::isSelf)) {
       // Whatever the cluster said before this broker belonged to it went unheard.
       saved.offer(map, () -> exchange(from, Callback.ignore()));
     }
   }
 
-  private boolean isSelfOrFellow(Broker entry) {
+  private boolean isSelf(Broker entry) {
     Broker self = members.self().broker();
-    return members.of(entry.disk()) != null
-        || (entry.id().equals(self.id()) && entry.address().equals(self.address()));
+    return entry.id().equals(self.id()) && entry.address().equals(self.address());
   }
 }
