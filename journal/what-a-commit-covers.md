@@ -25,7 +25,8 @@ It then leaves released keys out of later commits, which so do not depend on the
 
 - *The coordinator asks the topic at each commit.* Nearly every commit is beyond what it last heard, so each of 60,000 groups would
   add a ReadIndex round and a call to a writer, and no commit would finish while a writer fails over.
-- *Signed cursors.* They need a secret in every client, and say nothing of a reader's cursor that starts a group.
-- *Whoever hands out a cursor checks it.* This was built. A `GroupConsumer` knows how far it has read, and asks nobody. A gateway
-  caches the positions that it has handed out (`AcknowledgedPositions`). For any others that are beyond the committed cursor it asks the
-  topic's vnode, which asks only the writers concerned. The coordinator asks once, when a group starts from a cursor.
+- *Whoever hands out a cursor checks it.* This was built first, and trusted any program that [writes Keel's frames](bugs/104-commit-from-the-future.md).
+- *Signed cursors.* Clients make cursors, so each would need the secret.
+- *The writer signs its acknowledged end, and the commit brings that.* This was built. The key derives from the bootstrap token; without access tokens it is public, and stops only mistakes.
+  A client keeps the latest `SignedEnd` of each range, and cursors stay as they were. For positions that none covers the coordinator asks the
+  topic's vnode, which asks only the writers concerned. It asks too when a group starts from a cursor.

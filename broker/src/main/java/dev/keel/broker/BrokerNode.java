@@ -138,7 +138,7 @@ public final class BrokerNode {
                   storage.raftLogs(),
                   settings.metadata(),
                   settings.lostAfter(),
-                  authenticator.isEnabled(),
+                  authenticator,
                   metrics);
             });
     data =

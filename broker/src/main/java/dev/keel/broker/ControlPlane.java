@@ -3,6 +3,7 @@ package dev.keel.broker;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.access.BrokersOnlyHandler;
+import dev.keel.broker.access.EndSigner;
 import dev.keel.broker.cluster.Membership;
 import dev.keel.broker.group.CommitLinger;
 import dev.keel.broker.limits.MetadataSettings;
@@ -41,6 +42,7 @@ import dev.keel.runtime.Connection;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
+import dev.keel.runtime.access.Authenticator;
 import dev.keel.runtime.rpc.ConnectionPool;
 import dev.keel.runtime.rpc.FairQueue;
 import dev.keel.runtime.rpc.PeerDirectory;
@@ -90,7 +92,7 @@ final class ControlPlane implements RpcHandler {
       RaftLogStore raftLogs,
       MetadataSettings metadata,
       Duration lostAfter,
-      boolean brokersOnly,
+      Authenticator authenticator,
       BrokerMetrics metrics) {
     ConnectionPool peers = membership.connections();
     ConnectionPool replicas =
@@ -126,6 +128,7 @@ final class ControlPlane implements RpcHandler {
                 router,
                 retries,
                 new CommitLinger(loop),
+                new EndSigner(authenticator),
                 new VnodeEventLog(self, peerLog, metrics.events()),
                 metadata,
                 this::view),
@@ -141,7 +144,7 @@ final class ControlPlane implements RpcHandler {
             loop,
             self,
             watermarks,
-            brokersOnly ? new BrokersOnlyHandler(this) : this,
+            authenticator.isEnabled() ? new BrokersOnlyHandler(this) : this,
             metadata.heapBytes());
     membership.onChange(peerLog::update);
     membership.onChange(this::update);

@@ -1,6 +1,7 @@
 package dev.keel.broker;
 
 import dev.keel.broker.access.AccessEnforcer;
+import dev.keel.broker.access.EndSigner;
 import dev.keel.broker.delivery.Subscriptions;
 import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.broker.limits.RequestWaits;
@@ -126,7 +127,7 @@ final class DataPlane implements RpcHandler {
     this.replicaHandler = new ReplicaRequestHandler(context, writers, identity.recentBoots());
     this.auditor = new CopyAuditor(context, writers);
     this.damage = new DamageReporter(context, writers);
-    this.subscriptions = new Subscriptions(context, writers);
+    this.subscriptions = new Subscriptions(context, writers, new EndSigner(authenticator));
     this.produces = new FairQueue(loop, TURN_BYTES, RequestWaits.DATA_QUEUE);
     this.enforcer =
         authenticator.isEnabled()

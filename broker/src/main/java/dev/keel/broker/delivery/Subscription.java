@@ -1,9 +1,11 @@
 package dev.keel.broker.delivery;
 
+import dev.keel.broker.access.EndSigner;
 import dev.keel.broker.limits.MessageSizes;
 import dev.keel.broker.segment.SegmentTail;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.cursor.SignedEnd;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.record.RecordRun;
 import dev.keel.protocol.result.Callback;
@@ -27,6 +29,7 @@ final class Subscription implements SegmentTail.Listener {
       Failure.refused(ErrorCode.MOVED, "The segment's writer has stopped.");
 
   private final SegmentStore store;
+  private final EndSigner signer;
   private final @Nullable StreamPermit streamPermit;
   private final ConnectionSubscriptions connection;
   private final Notice.Subscribe request;
@@ -47,11 +50,13 @@ final class Subscription implements SegmentTail.Listener {
    */
   Subscription(
       SegmentStore store,
+      EndSigner signer,
       @Nullable StreamPermit streamPermit,
       ConnectionSubscriptions connection,
       Notice.Subscribe request,
       @Nullable SegmentTail tail) {
     this.store = store;
+    this.signer = signer;
     this.streamPermit = streamPermit;
     this.connection = connection;
     this.request = request;
@@ -193,8 +198,13 @@ final class Subscription implements SegmentTail.Listener {
   }
 
   private void deliver(List<RecordRun> runs, long reached) {
+    SignedEnd signedEnd =
+        tail == null || streamPermit == null
+            ? null
+            : signer.sign(request.segment().topic(), tail.keys(), tail.committed());
     Notice.Deliver delivery =
-        new Notice.Deliver(request.stream(), runs, reached, isGrowing() && reached >= limit());
+        new Notice.Deliver(
+            request.stream(), runs, reached, isGrowing() && reached >= limit(), signedEnd);
     int weight = delivery.weight();
     if (keepingUp) {
       connection.throttle().onLiveDelivery(weight);

@@ -1,5 +1,6 @@
 package dev.keel.broker.delivery;
 
+import dev.keel.broker.access.EndSigner;
 import dev.keel.broker.segment.DataContext;
 import dev.keel.broker.segment.SegmentTail;
 import dev.keel.broker.segment.SegmentWriters;
@@ -27,14 +28,16 @@ public final class Subscriptions {
 
   private final DataContext context;
   private final SegmentWriters writers;
+  private final EndSigner signer;
   private final Gate gate;
   private final Permits permits;
   private final DeliveryBudget budget;
   private final Map<ServerConnection, ConnectionSubscriptions> byConnection = new LinkedHashMap<>();
 
-  public Subscriptions(DataContext context, SegmentWriters writers) {
+  public Subscriptions(DataContext context, SegmentWriters writers, EndSigner signer) {
     this.context = context;
     this.writers = writers;
+    this.signer = signer;
     this.permits = new Permits(context.loop());
     this.budget = new DeliveryBudget(context.loop());
     this.gate = new Gate(context.loop(), context.router());
@@ -70,7 +73,8 @@ public final class Subscriptions {
       caller.tell(new Notice.End(request.stream(), DecodedCursor.BEYOND_END));
     } else {
       streams.add(
-          new Subscription(context.store(), streamPermitOf(request), streams, request, tail));
+          new Subscription(
+              context.store(), signer, streamPermitOf(request), streams, request, tail));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.keel.broker.group;
 
+import dev.keel.broker.group.state.CommitEffect;
 import dev.keel.broker.group.state.Group;
 import dev.keel.broker.group.state.GroupCommand;
 import dev.keel.broker.group.state.GroupStateMachine;
@@ -26,6 +27,7 @@ final class CommitProposer {
   private final Term term;
   private final GroupStateMachine groups;
   private final GroupCommandProposer proposer;
+  private final CommitVerifier verifier;
   private final PermitRevocations revocations;
   private final RebalanceBatcher rebalances;
 
@@ -37,12 +39,14 @@ final class CommitProposer {
       Term term,
       GroupStateMachine groups,
       GroupCommandProposer proposer,
+      CommitVerifier verifier,
       PermitRevocations revocations,
       RebalanceBatcher rebalances) {
     this.loop = loop;
     this.term = term;
     this.groups = groups;
     this.proposer = proposer;
+    this.verifier = verifier;
     this.revocations = revocations;
     this.rebalances = rebalances;
     this.lastQuorumNanos = loop.nanoTime() - RaftTimings.RECENT_QUORUM_NANOS;
@@ -54,9 +58,9 @@ final class CommitProposer {
     if (loop.nanoTime() - lastQuorumNanos < RaftTimings.RECENT_QUORUM_NANOS
         && groups.find(request.group()) instanceof Result.Ok<Group>(var group)
         && revocations.hasNoStalePermits(group)
-        && groups.isChangedBy(command, term) instanceof Result.Ok<Boolean>(var changes)
-        && changes) {
-      propose(command, done);
+        && groups.effectOf(command, term) instanceof Result.Ok<CommitEffect>(var effect)
+        && effect.changesAnything()) {
+      verifyAndPropose(request, effect, done);
       return true;
     }
     return false;
@@ -64,15 +68,21 @@ final class CommitProposer {
 
   /**
    * For a commit that has had its ReadIndex round, in a group with no stale permits. The dry run
-   * only keeps commits that would be refused or change nothing out of the Raft log.
+   * keeps commits that would be refused or change nothing out of the Raft log.
    */
   void proposeAfterReadIndex(Commit request, Callback<Done> done) {
-    GroupCommand.CommitCursor command = commandOf(request);
-    switch (groups.isChangedBy(command, term)) {
-      case Result.Failed<Boolean>(var refusal) -> done.fail(refusal);
-      case Result.Ok<Boolean>(var changes) when changes -> propose(command, done);
-      case Result.Ok<Boolean> needless -> done.ok(Done.DONE);
+    switch (groups.effectOf(commandOf(request), term)) {
+      case Result.Failed<CommitEffect>(var refusal) -> done.fail(refusal);
+      case Result.Ok<CommitEffect>(var effect) when effect.changesAnything() ->
+          verifyAndPropose(request, effect, done);
+      case Result.Ok<CommitEffect> needless -> done.ok(Done.DONE);
     }
+  }
+
+  /** The entry applies only in the same generation, so it can advance no more than was verified. */
+  private void verifyAndPropose(Commit request, CommitEffect effect, Callback<Done> done) {
+    verifier.verify(
+        request, effect, done.delegateFailure(verified -> propose(commandOf(request), done)));
   }
 
   private void propose(GroupCommand.CommitCursor command, Callback<Done> done) {

@@ -1,5 +1,6 @@
 package dev.keel.broker.group;
 
+import dev.keel.broker.access.EndSigner;
 import dev.keel.broker.group.state.Group;
 import dev.keel.broker.group.state.GroupChange;
 import dev.keel.broker.group.state.GroupCommand;
@@ -72,6 +73,7 @@ public final class Coordinator {
   private final TopicLayoutTracker layoutTracker;
   private final PermitRevocations revocations;
   private final UnreadTopicRevoker unreadTopics;
+  private final CommitVerifier commitVerifier;
   private final CommitProposer commitProposer;
   private final JoinQuota joinQuota;
   private final MemberLimits memberLimits;
@@ -86,6 +88,7 @@ public final class Coordinator {
       GroupStateMachine groups,
       VnodeRouter router,
       CommitLinger commitLinger,
+      EndSigner endSigner,
       VnodeEventLog events,
       BooleanSupplier inMinority,
       BooleanSupplier isFullForMetadata,
@@ -105,7 +108,9 @@ public final class Coordinator {
     RevocationBatcher revocationBatcher = new RevocationBatcher(loop, router);
     this.revocations = new PermitRevocations(leadership, revocationBatcher, groups);
     this.unreadTopics = new UnreadTopicRevoker(loop, groups, revocationBatcher, rebalances);
-    this.commitProposer = new CommitProposer(loop, term, groups, proposer, revocations, rebalances);
+    this.commitVerifier = new CommitVerifier(router, endSigner);
+    this.commitProposer =
+        new CommitProposer(loop, term, groups, proposer, commitVerifier, revocations, rebalances);
     this.joinQuota = new JoinQuota(groups, isFullForMetadata);
     this.memberLimits = new MemberLimits(groups, sessionTimeouts);
     this.stalls = new LeaderStalls(loop, leadership);
@@ -213,7 +218,10 @@ public final class Coordinator {
           get.replyTo(done).ok(new GetGeneration.Answer(groups.generationOf(get.group())));
       case Sync sync -> sync(sync, reply, sync.replyTo(done));
       case Commit commit -> commitProposer.proposeAfterReadIndex(commit, commit.replyTo(done));
-      case Leave leave -> leave(leave, leave.replyTo(done));
+      case Leave leave ->
+          commitVerifier.afterCommitsOf(
+              new MemberRef(leave.group(), leave.member()),
+              () -> leave(leave, leave.replyTo(done)));
       case ReportLag lag ->
           lag.replyTo(done)
               .complete(groups.find(lag.group()).map(group -> noteLag(group, lag.topic())));

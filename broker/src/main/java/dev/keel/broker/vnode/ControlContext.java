@@ -1,5 +1,6 @@
 package dev.keel.broker.vnode;
 
+import dev.keel.broker.access.EndSigner;
 import dev.keel.broker.group.CommitLinger;
 import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.broker.monitoring.VnodeEventLog;
@@ -26,6 +27,7 @@ public record ControlContext(
     VnodeRouter router,
     RetryBudget retries,
     CommitLinger commitLinger,
+    EndSigner endSigner,
     VnodeEventLog events,
     MetadataSettings metadata,
     Supplier<ClusterView> view) {}

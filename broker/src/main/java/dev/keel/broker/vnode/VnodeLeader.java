@@ -122,6 +122,7 @@ final class VnodeLeader {
             groups,
             context.router(),
             context.commitLinger(),
+            context.endSigner(),
             context.events(),
             () -> context.view().get().inMinority(),
             () -> context.view().get().isFullForMetadata(vnode),

@@ -111,6 +111,11 @@ public record StepFunction(long[] starts, long[] values) {
     return other.size() == 1 ? highest() > other.values[0] : !max(other).equals(other);
   }
 
+  /** This function where it is higher than {@code other}, and absent elsewhere. */
+  public StepFunction above(StepFunction other) {
+    return combine(other, (mine, theirs) -> mine > theirs ? mine : ABSENT);
+  }
+
   /** Lifts the values that are present to at least {@code floor}'s. */
   public StepFunction raisedTo(StepFunction floor) {
     return combine(floor, (value, least) -> value == ABSENT ? ABSENT : Math.max(value, least));

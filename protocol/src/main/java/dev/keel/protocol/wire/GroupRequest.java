@@ -8,6 +8,7 @@ import dev.keel.common.KeelException;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.cursor.SignedEnd;
 import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.Coverage;
@@ -84,11 +85,31 @@ public sealed interface GroupRequest<R> extends VnodeRequest<R> {
   @Tag(303)
   record ReportLag(GroupName group, TopicName topic) implements GroupRequest<Done> {}
 
-  /** Commits a cursor and then, with {@code release}, gives up the keys that are being revoked. */
+  /**
+   * Commits a cursor and then, with {@code release}, gives up the keys that are being revoked.
+   *
+   * @param signedEnds each topic's in the order of their keys. The coordinator asks the topic about
+   *     any position that they do not cover
+   */
   @Tag(304)
   record Commit(
-      GroupName group, MemberId member, FencingToken token, DecodedCursor cursor, boolean release)
-      implements GroupRequest<Done> {}
+      GroupName group,
+      MemberId member,
+      FencingToken token,
+      DecodedCursor cursor,
+      boolean release,
+      List<SignedEnd> signedEnds)
+      implements GroupRequest<Done> {
+
+    public Commit(
+        GroupName group,
+        MemberId member,
+        FencingToken token,
+        DecodedCursor cursor,
+        boolean release) {
+      this(group, member, token, cursor, release, List.of());
+    }
+  }
 
   @Tag(305)
   record Leave(GroupName group, MemberId member) implements GroupRequest<Done> {}

@@ -5,6 +5,7 @@ import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.cursor.SignedEnd;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.keys.StepFunction;
@@ -92,10 +93,18 @@ public sealed interface Notice extends Frame {
    * All the wanted records before position {@code next} that were not sent yet, which may be none.
    *
    * @param caughtUp whether that reaches the last acknowledged record of an active segment
+   * @param signedEnd from an active segment's writer, for a member of a group
    */
   @Tag(29)
-  record Deliver(long stream, List<RecordRun> runs, long next, boolean caughtUp) implements Notice {
+  record Deliver(
+      long stream, List<RecordRun> runs, long next, boolean caughtUp, @Nullable SignedEnd signedEnd)
+      implements Notice {
+
     private static final int OVERHEAD_BYTES = 64;
+
+    public Deliver(long stream, List<RecordRun> runs, long next, boolean caughtUp) {
+      this(stream, runs, next, caughtUp, null);
+    }
 
     /** How much of the window this uses up. */
     public int weight() {

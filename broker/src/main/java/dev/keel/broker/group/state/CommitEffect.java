@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.Map;
 
 /** What one commit does to a group, worked out in full before anything is changed. */
-record CommitEffect(MemberId member, List<Advance> advances, boolean releases) {
-  record Advance(SubscribedTopic subscribedTopic, StepFunction to) {}
+public record CommitEffect(MemberId member, List<Advance> advances, boolean releases) {
+  public record Advance(SubscribedTopic subscribedTopic, StepFunction to) {}
 
   /** For a commit whose token is the current one. */
   static Result<CommitEffect> plan(Group group, GroupCommand.CommitCursor commit) {
@@ -29,7 +29,7 @@ record CommitEffect(MemberId member, List<Advance> advances, boolean releases) {
                     .then(issuer -> plan(group, member, issuer, commit)));
   }
 
-  boolean changesAnything() {
+  public boolean changesAnything() {
     return releases || !advances.isEmpty();
   }
 

@@ -77,11 +77,9 @@ public final class GroupStateMachine {
     return budget.check(findOrEmpty(name), relayout);
   }
 
-  /** Whether a commit would change anything, or why it would fail. */
-  public Result<Boolean> isChangedBy(GroupCommand.CommitCursor commit, Term term) {
-    return findToCommit(commit, term)
-        .then(group -> plan(group, commit))
-        .map(CommitEffect::changesAnything);
+  /** What a commit would change, or why it would fail. */
+  public Result<CommitEffect> effectOf(GroupCommand.CommitCursor commit, Term term) {
+    return findToCommit(commit, term).then(group -> plan(group, commit));
   }
 
   /** Whether a cursor's member had committed its positions by the time that it lost those keys. */

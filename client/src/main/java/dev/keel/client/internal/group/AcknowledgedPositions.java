@@ -16,10 +16,10 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * A cache of positions known to be acknowledged. {@link GroupCalls} checks cursors against it,
- * since a cursor beyond the log's end would make a group skip records. A position needs no request
- * if the group has committed it, or if this client has delivered or checked it before. So only a
- * member that moves between gateways costs the topic's vnode a request.
+ * A cache of positions known to be acknowledged. {@link FetchOperation} checks cursors against it,
+ * since a fetch from beyond the log's end would skip records. A position needs no request if the
+ * group has committed it, or if this client has delivered or checked it before. So only a member
+ * that moves between gateways costs the topic's vnode a request.
  */
 final class AcknowledgedPositions {
   /** About 4 MiB. Beyond that the cache is cleared, which costs only more requests. */
@@ -31,11 +31,6 @@ final class AcknowledgedPositions {
 
   AcknowledgedPositions(ClientSession session) {
     this.session = session;
-  }
-
-  boolean cover(DecodedCursor cursor) {
-    return cursor.positions().entrySet().stream()
-        .noneMatch(topic -> topic.getValue().exceeds(of(topic.getKey())));
   }
 
   void add(TopicId topic, StepFunction positions) {
@@ -62,13 +57,7 @@ final class AcknowledgedPositions {
   private void check(
       Assignment.TopicAssignment share, StepFunction positions, Callback<Done> done) {
     StepFunction unverified =
-        share
-            .ownedKeys()
-            .keys()
-            .select(positions)
-            .combine(
-                of(share.topic()).max(share.committed()),
-                (position, certain) -> position > certain ? position : StepFunction.ABSENT);
+        share.ownedKeys().keys().select(positions).above(of(share.topic()).max(share.committed()));
     if (unverified.isEmpty()) {
       done.ok(Done.DONE);
       return;

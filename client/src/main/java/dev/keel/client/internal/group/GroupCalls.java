@@ -9,16 +9,12 @@ import dev.keel.client.internal.read.StartPositions;
 import dev.keel.client.internal.session.ClientSession;
 import dev.keel.common.Cursor;
 import dev.keel.common.Done;
-import dev.keel.common.ErrorCode;
-import dev.keel.common.Outcome;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberRef;
-import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.GroupRequest.Commit;
 import dev.keel.protocol.wire.GroupRequest.Join;
@@ -90,49 +86,23 @@ public final class GroupCalls {
         cursor != null
             ? DecodedCursor.of(cursor)
             : new DecodedCursor(Map.of(), DecodedCursor.Issuer.of(memberRef, token.generation()));
-    Commit commit = new Commit(memberRef.group(), memberRef.member(), token, given, release);
     return session.submit(
-        done -> {
-          if (acknowledged.cover(given)) {
-            session.call(commit, done);
-          } else {
-            checkAndCommit(commit, done);
-          }
-        });
+        done ->
+            session.call(
+                new Commit(
+                    memberRef.group(),
+                    memberRef.member(),
+                    token,
+                    given,
+                    release,
+                    session.signedEnds().of(given)),
+                done));
   }
 
   public CompletableFuture<Done> leave(MemberRef memberRef) {
     requireNonNull(memberRef);
     return session.submit(
         done -> session.call(new Leave(memberRef.group(), memberRef.member()), done));
-  }
-
-  private void checkAndCommit(Commit commit, Callback<Done> done) {
-    session.call(
-        new Sync(commit.group(), commit.member(), false),
-        Callback.of(
-            assignment -> {
-              Failure stale = commit.token().refusalIfStale(assignment.token());
-              if (stale != null) {
-                MemberCommits.checkCoverage(
-                    session,
-                    commit.group(),
-                    commit.cursor(),
-                    coverage -> done.fail(coverage.staleToken(stale)));
-              } else {
-                acknowledged.check(
-                    assignment,
-                    commit.cursor(),
-                    done.delegateFailure(checked -> session.call(commit, done)));
-              }
-            },
-            failure -> {
-              if (failure.code() == ErrorCode.UNKNOWN_MEMBER) {
-                MemberCommits.failAsUnknownMember(session, commit.group(), commit.cursor(), done);
-              } else {
-                done.fail(failure.withOutcome(Outcome.REFUSED));
-              }
-            }));
   }
 
   static Join joinRequest(

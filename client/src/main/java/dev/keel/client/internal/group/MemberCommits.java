@@ -130,7 +130,7 @@ final class MemberCommits {
         && !hasUncommittedRevokedRecords()) {
       releasing = true;
       session.call(
-          new Commit(memberRef.group(), memberRef.member(), token(), cursorOfRevoked(), true),
+          commitOf(cursorOfRevoked(), token(), true),
           result ->
               assignmentSync.afterNextSync(
                   () -> {
@@ -223,6 +223,16 @@ final class MemberCommits {
     return new DecodedCursor(held, cursor.issuer());
   }
 
+  private Commit commitOf(DecodedCursor cursor, FencingToken token, boolean release) {
+    return new Commit(
+        memberRef.group(),
+        memberRef.member(),
+        token,
+        cursor,
+        release,
+        session.signedEnds().of(cursor));
+  }
+
   private FencingToken token() {
     return memberSession.token();
   }
@@ -239,8 +249,7 @@ final class MemberCommits {
     @Override
     public Commit get() {
       token = token();
-      return new Commit(
-          memberRef.group(), memberRef.member(), token, restrictToHeldKeys(cursor), false);
+      return commitOf(restrictToHeldKeys(cursor), token, false);
     }
   }
 }

@@ -114,6 +114,9 @@ final class RecordStream {
   }
 
   void receive(Notice.Deliver delivery) {
+    if (delivery.signedEnd() != null) {
+      session.signedEnds().add(delivery.signedEnd());
+    }
     next = delivery.next();
     caughtUp |= delivery.caughtUp();
     fetcher.received(new FetchedBatch(fetcher, this, delivery), !hasReceived);

@@ -59,6 +59,7 @@ public final class ClientSession {
   private final ConnectionPool connections;
   private final RetryBudget retries;
   private final VnodeRouter router;
+  private final SignedEnds signedEnds = new SignedEnds();
   private final Set<Resource> resources = new LinkedHashSet<>();
   private final Set<Callback<?>> outstanding = new LinkedHashSet<>();
   private final CompletableFuture<Done> closed = new CompletableFuture<>();
@@ -255,6 +256,10 @@ public final class ClientSession {
 
   public ConnectionPool connections() {
     return connections;
+  }
+
+  public SignedEnds signedEnds() {
+    return signedEnds;
   }
 
   public RetryBudget retries() {

@@ -2,6 +2,7 @@ package dev.keel.lab.cluster.scenario.reading;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.broker.access.EndSigner;
 import dev.keel.client.Start;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
@@ -9,6 +10,7 @@ import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.cursor.SignedEnd;
 import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupName;
@@ -26,6 +28,7 @@ import dev.keel.protocol.wire.GroupRequest.Join;
 import dev.keel.protocol.wire.Notice.Subscribe.MemberToken;
 import dev.keel.protocol.wire.TopicRequest.Locate;
 import dev.keel.protocol.wire.TopicRequest.MeasureLag;
+import dev.keel.runtime.access.Authenticator;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -186,7 +189,11 @@ class HugeCursorTest {
         new DecodedCursor(
             Map.of(topic.id(), to),
             new DecodedCursor.Issuer(GROUP, member.token().generation(), member.member()));
+    // As from a topic that has grown that far. The cluster has no access tokens, and so no secret.
+    SignedEnd end =
+        new EndSigner(Authenticator.disabled()).sign(topic.id(), KeyRange.ALL, to.highest());
     return probe.send(
-        coordinator, new Commit(GROUP, member.member(), member.token(), cursor, false));
+        coordinator,
+        new Commit(GROUP, member.member(), member.token(), cursor, false, List.of(end)));
   }
 }
