@@ -2,7 +2,7 @@
 
 **Problem.** Feeds that speak Kafka should move by a change of address, and an idempotent producer's resend must be stored once, whichever broker's listener gets it.
 
-Since [bug 3](bugs/03-kafka-gap-loses-records.md) the topic's vnode checks for gaps, and since [bug 54](bugs/54-epochs-use-up-names.md) a name has no epoch. The speeds below are from before that.
+Since [bug 3](bugs/03-kafka-gap-loses-records.md) the topic's vnode checks for gaps, and since [bug 54](bugs/54-epochs-use-up-names.md) a name has no epoch. Since [bug 102](bugs/102-batch-in-flight-stored-again.md) it also notes each batch before it is stored. The speeds below are from before those.
 
 **No state of its own.** A Kafka producer id and epoch become the name of a Keel producer, and Kafka's sequence numbers become its numbers. The writers then deduplicate as for any named producer.
 Producer ids are random, so nothing allocates them. Kafka's numbers wrap at 2^31, after which every record would pass for a duplicate, so the listener refuses that batch with the error that starts a new epoch.

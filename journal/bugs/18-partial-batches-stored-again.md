@@ -5,7 +5,7 @@
 **Cause:** the listener stored the part of a batch whose ranges were up, and failed the batch. After each timeout the producer numbered the same records afresh.
 
 **Fix:** `WriterCheck` asks the vnode whether all of a batch's keys have a writer before any record is sent, and a batch waits behind one that is overdue.
-The batches that are in flight at the moment when a range fails can still be stored in part. That is bug [102](102-batch-in-flight-stored-again.md).
+The batches that are in flight at the moment when a range fails can still be stored in part. The fix of bug [102](102-batch-in-flight-stored-again.md) keeps those from being stored again.
 
 **Test:** `IdempotentProduceTest.noPartOfABatchIsStoredTwiceThoughOneOfItsRangesIsDown`.
 

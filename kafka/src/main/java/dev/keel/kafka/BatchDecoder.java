@@ -2,6 +2,8 @@ package dev.keel.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.keel.common.Bytes;
 import dev.keel.common.NewRecord;
 import dev.keel.protocol.record.RecordPacker;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
@@ -33,6 +36,19 @@ final class BatchDecoder {
 
   /** More than Kafka's framing of a record adds to Keel's measure of its size. */
   private static final int FRAMING_BYTES = 1 << 10;
+
+  /** A producer timestamps a record once, so that tells a resend from an equal record. */
+  private record TimedRecord(NewRecord record, long timestamp) {
+    long fingerprint() {
+      HashStream64 hash = Hashing.xxh3_64().hashStream().putLong(timestamp);
+      for (Bytes field : List.of(record.key(), record.value())) {
+        hash.putBytes(field.array(), field.offset(), field.length()).putInt(field.length());
+      }
+      new TreeMap<>(record.headers())
+          .forEach((name, value) -> hash.putString(name).putString(value));
+      return hash.getAsLong();
+    }
+  }
 
   private final int maxRecordBytes;
   private int decompressedBytesLeft = MAX_DECOMPRESSED_BYTES;
@@ -82,8 +98,14 @@ final class BatchDecoder {
     int uncompressedBytes = body.remaining();
     int elementsBefore = elements;
     List<NewRecord> decoded = new ArrayList<>();
+    List<Long> fingerprints = new ArrayList<>();
+    boolean ofAll = DecodedBatch.beginsLaterEpoch(batch.producerEpoch(), batch.baseSequence());
     while (body.hasRemaining()) {
-      decoded.add(readRecord(body));
+      TimedRecord read = readRecord(body, batch.baseTimestamp());
+      decoded.add(read.record());
+      if (ofAll || !body.hasRemaining()) {
+        fingerprints.add(read.fingerprint());
+      }
     }
     if (decoded.isEmpty()
         || decoded.size() != batch.countOrNull()
@@ -96,14 +118,15 @@ final class BatchDecoder {
         batch.producerEpoch(),
         batch.baseSequence(),
         decoded,
+        fingerprints,
         uncompressedBytes,
         heapBytes);
   }
 
-  private NewRecord readRecord(ByteBuffer body) {
+  private TimedRecord readRecord(ByteBuffer body, long baseTimestamp) {
     int start = body.position();
     requireWithinLimit(ByteUtils.readVarint(body) - (long) FRAMING_BYTES);
-    DefaultRecord read = DefaultRecord.readFrom(body.position(start), 0, 0, 0, null);
+    DefaultRecord read = DefaultRecord.readFrom(body.position(start), 0, baseTimestamp, 0, null);
     elements += 1 + read.headers().length;
     if (elements > MAX_RECORDS_AND_HEADERS) {
       throw new RecordTooLargeException(
@@ -115,7 +138,7 @@ final class BatchDecoder {
     NewRecord record =
         new NewRecord(bytesOf(read.key()), bytesOf(read.value()), textOf(read.headers()));
     requireWithinLimit(RecordPacker.sizeOf(record));
-    return record;
+    return new TimedRecord(record, read.timestamp());
   }
 
   private void requireWithinLimit(long recordBytes) {

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * A Kafka record batch, as Keel's records.
  *
+ * @param fingerprints of its last record, or of all if it {@link #beginsLaterEpoch}
  * @param heapBytes about how much heap the records take until they are acknowledged
  */
 record DecodedBatch(
@@ -15,6 +16,7 @@ record DecodedBatch(
     short epoch,
     int baseSequence,
     List<NewRecord> records,
+    List<Long> fingerprints,
     int uncompressedBytes,
     long heapBytes) {
   boolean isIdempotent() {
@@ -24,6 +26,18 @@ record DecodedBatch(
   /** All of a producer's epochs share one name, so a later epoch's numbers are higher. */
   long firstNumber() {
     return ((long) epoch << (Integer.SIZE - 1)) + baseSequence;
+  }
+
+  long lastNumber() {
+    return firstNumber() + records.size() - 1;
+  }
+
+  boolean beginsLaterEpoch() {
+    return beginsLaterEpoch(epoch, baseSequence);
+  }
+
+  static boolean beginsLaterEpoch(short epoch, int baseSequence) {
+    return epoch > 0 && baseSequence == 0;
   }
 
   CompletableFuture<?> sendWith(Producer producer, String topic) {

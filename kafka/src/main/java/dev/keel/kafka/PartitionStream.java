@@ -3,9 +3,12 @@ package dev.keel.kafka;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.keel.client.ProducerOptions;
+import dev.keel.client.internal.produce.BatchNotes;
 import dev.keel.client.internal.produce.KeelProducer;
 import dev.keel.client.internal.produce.NameTerms;
 import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.SequenceRules;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -20,8 +23,11 @@ import org.jspecify.annotations.Nullable;
  * named Keel producer with the same sequence numbers. Each is reported to the topic's vnode before
  * it is acknowledged, so that any listener can refuse a batch that would leave a gap.
  *
- * <p>Once a record has timed out, a producer numbers all its unacknowledged records afresh, and any
- * of those that were stored are stored again. So a batch is begun only if it is likely to succeed.
+ * <p>Once a record has failed, a producer numbers all its unacknowledged records afresh, in a new
+ * epoch, though some may be stored. So each batch's last record is noted in the vnode before any is
+ * sent. What a producer renumbers is the end of what it had sent, so a new epoch's first batch has
+ * a noted record if it repeats any. It then fails for good. To keep that rare, a batch is begun
+ * only if it is likely to succeed.
  */
 final class PartitionStream {
   /** {@code begun} completes, and never fails, once the batch has been sent or refused. */
@@ -32,14 +38,25 @@ final class PartitionStream {
   /** Behind a batch that has taken longer than this, the next one waits. */
   private static final long OVERDUE_NANOS = Duration.ofMillis(20).toNanos();
 
+  private static final Failure RENUMBERED =
+      Failure.unknown(
+          ErrorCode.CONFLICT,
+          "The producer has sent some of these records before, under other numbers, and they may be stored.");
+
+  private static final Failure EARLIER_FAILED =
+      Failure.refused(ErrorCode.BAD_REQUEST, "An earlier batch has failed.");
+
   /** Consecutive batches. After the first that fails, all the others do. */
   private static final class Run {
     final KeelProducer producer;
+    final BatchNotes notes;
+    @Nullable CompletableFuture<?> admitted;
     final Deque<Long> openSinceNanos = new ArrayDeque<>();
     CompletableFuture<?> stored = completedFuture(Done.DONE);
     long nextSequence;
 
-    Run(KeelProducer producer, long nextSequence) {
+    Run(KeelProducer producer, BatchNotes notes, long nextSequence) {
+      this.notes = notes;
       this.producer = producer;
       this.nextSequence = nextSequence;
     }
@@ -77,8 +94,9 @@ final class PartitionStream {
     Run current = runFor(batch);
     CompletableFuture<?> earlier = current.stored;
     // Asking at once as well lets the waits for several failing partitions overlap.
+    CompletableFuture<?> noted = note(current, batch, writers.require(batch));
     CompletableFuture<Sent> begun =
-        CompletableFuture.allOf(turn, writers.require(batch))
+        CompletableFuture.allOf(turn, noted)
             .thenComposeAsync(ready -> awaitIfOverdue(current, earlier), context.thread())
             .thenComposeAsync(ready -> writers.require(batch), context.thread())
             .thenApplyAsync(ready -> new Sent(send(current, batch)), context.thread());
@@ -88,6 +106,7 @@ final class PartitionStream {
         current
             .stored
             .thenCompose(stored -> current.producer.report(topic))
+            .exceptionallyCompose(thrown -> CompletableFuture.failedFuture(answerTo(batch, thrown)))
             .whenCompleteAsync(
                 (done, thrown) -> stopIfFailed(current, batch, thrown), context.thread()));
   }
@@ -117,7 +136,11 @@ final class PartitionStream {
       ProducerOptions options = ProduceResponder.OPTIONS.named(name, first);
       // Kafka's requests cannot say which topic of this name they were first sent to.
       NameTerms terms = new NameTerms(owner, new SequenceRules(beginsEpoch, null, true));
-      current = new Run(context.client().producer(options, terms), first);
+      current =
+          new Run(
+              context.client().producer(options, terms),
+              context.client().batchNotes(topic, options, terms),
+              first);
       run = current;
     } else if (current == null || first != current.nextSequence) {
       // The batches between may have gone through another listener. The producer must reconnect,
@@ -127,6 +150,40 @@ final class PartitionStream {
     }
     current.nextSequence += batch.records().size();
     return current;
+  }
+
+  private static CompletableFuture<?> note(
+      Run current, DecodedBatch batch, CompletableFuture<?> writable) {
+    if (current.admitted == null) {
+      current.admitted = writable.thenCompose(ready -> admit(current.notes, batch));
+    }
+    return CompletableFuture.allOf(current.admitted, writable)
+        .thenCompose(
+            ready -> current.notes.note(batch.lastNumber(), batch.fingerprints().getLast()));
+  }
+
+  private static CompletableFuture<Void> admit(BatchNotes notes, DecodedBatch first) {
+    return notes
+        .claim()
+        .thenCompose(
+            claimed ->
+                first.beginsLaterEpoch()
+                    ? notes.hasNotedAnyOf(first.fingerprints())
+                    : completedFuture(false))
+        .thenAccept(
+            repeats -> {
+              if (repeats) {
+                throw RENUMBERED.toException();
+              }
+            });
+  }
+
+  /** The batches behind a renumbered one are not stored, so the producer may send them again. */
+  private static Throwable answerTo(DecodedBatch batch, Throwable thrown) {
+    return !batch.beginsLaterEpoch()
+            && RENUMBERED.message().equals(KafkaErrors.causeOf(thrown).getMessage())
+        ? EARLIER_FAILED.toException()
+        : thrown;
   }
 
   private CompletableFuture<Done> awaitIfOverdue(Run current, CompletableFuture<?> earlier) {

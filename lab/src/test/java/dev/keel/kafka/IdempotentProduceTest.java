@@ -1,6 +1,7 @@
 package dev.keel.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Collections.frequency;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.ProducerOptions;
@@ -17,15 +18,14 @@ import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SequenceRules;
 import dev.keel.runtime.access.Authenticator;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -34,7 +34,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One idempotent Kafka producer's batches, on connections to a simulated cluster. */
 class IdempotentProduceTest {
@@ -112,12 +112,11 @@ class IdempotentProduceTest {
 
   /**
    * The producer gives up on its first record, and sends the others again in a new epoch. In the
-   * second case the batch comes at the moment of the failure.
+   * second case the batch comes at the moment of the failure, so a part of it is stored.
    */
   @ParameterizedTest
-  @ValueSource(ints = {1000, 0})
-  @ExpectedToFail(bug = 102, with = "the stored records", cases = 2)
-  void noPartOfABatchIsStoredTwiceThoughOneOfItsRangesIsDown(int millisSinceFailure) {
+  @CsvSource({"1000, NONE", "0, UNKNOWN_SERVER_ERROR"})
+  void noPartOfABatchIsStoredTwiceThoughOneOfItsRangesIsDown(int millisSinceFailure, Errors end) {
     List<Segment> ranges =
         cluster.createTopic(TOPIC, TopicSettings.DEFAULT.withMinRanges(16)).ranges();
     String[] keys = ranges.stream().map(range -> keyIn(range.keys())).toArray(String[]::new);
@@ -130,9 +129,38 @@ class IdempotentProduceTest {
     assertThat(answer(connection, 0, keys.length, keys)).isNotEqualTo(Errors.NONE);
     assertThat(send(connection, 0, keys.length, keys)).as("a retry, which must not wait").isDone();
     down.forEach(SimBroker::start);
-    cluster.awaitAnswer(() -> send(connection, 1, 0, keys), error -> error == Errors.NONE);
+    Errors last =
+        cluster.awaitAnswer(
+            () -> sendTimestamped(connection, 1, 0, keys.length, keys),
+            error -> !(error.exception() instanceof RetriableException));
 
-    assertThat(stored()).as("the stored records").hasSize(2 * keys.length);
+    List<String> stored = stored();
+    assertThat(keys).as("the stored records").allMatch(key -> frequency(stored, key) <= 2);
+    assertThat(last).isEqualTo(end);
+    assertThat(stored).hasSizeGreaterThanOrEqualTo((last == Errors.NONE ? 2 : 1) * keys.length);
+  }
+
+  /** The answers to two batches are lost, and only the first record times out. */
+  @Test
+  void storedRecordsThatComeUnderNewNumbersFailAndTheProducerGoesOn() {
+    cluster.createTopic(TOPIC);
+    ProduceResponder lost = connect();
+    cluster.await(sendTimestamped(lost, 0, 0, 10, "a", "b"));
+    cluster.await(sendTimestamped(lost, 0, 2, 12, "c", "d"));
+
+    ProduceResponder connection = connect();
+    var repeated = sendTimestamped(connection, 1, 0, 11, "b", "c");
+    var behind = sendTimestamped(connection, 1, 2, 13, "d", "e");
+
+    assertThat(cluster.await(repeated)).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    assertThat(cluster.await(behind).exception()).isInstanceOf(RetriableException.class);
+    assertThat(cluster.await(sendTimestamped(connection, 2, 0, 13, "d", "e")))
+        .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    assertThat(cluster.await(sendTimestamped(connection, 3, 0, 15, "d")))
+        .as("an equal record that is new")
+        .isEqualTo(Errors.NONE);
+    assertThat(cluster.await(sendTimestamped(connect(), 3, 0, 15, "d"))).isEqualTo(Errors.NONE);
+    assertThat(stored()).containsExactlyInAnyOrder("a", "b", "c", "d", "d");
   }
 
   /** Responses go in order, and a producer has few requests in flight for all its topics. */
@@ -177,12 +205,20 @@ class IdempotentProduceTest {
     return cluster.await(send(connection, epoch, sequence, keys));
   }
 
-  /** Each record's value is its key. */
   private static CompletableFuture<Errors> send(
       ProduceResponder connection, int epoch, int sequence, String... keys) {
+    return sendTimestamped(connection, epoch, sequence, 1000L * epoch + sequence, keys);
+  }
+
+  /** Each record's value is its key, and it is a millisecond younger than the last. */
+  private static CompletableFuture<Errors> sendTimestamped(
+      ProduceResponder connection, int epoch, int sequence, long firstMillis, String... keys) {
     SimpleRecord[] records =
-        Stream.of(keys)
-            .map(key -> new SimpleRecord(key.getBytes(UTF_8), key.getBytes(UTF_8)))
+        IntStream.range(0, keys.length)
+            .mapToObj(
+                i ->
+                    new SimpleRecord(
+                        firstMillis + i, keys[i].getBytes(UTF_8), keys[i].getBytes(UTF_8)))
             .toArray(SimpleRecord[]::new);
     var batch =
         new PartitionProduceData()

@@ -5,6 +5,7 @@ import dev.keel.protocol.wire.Request;
 import dev.keel.protocol.wire.TopicRequest.ClaimName;
 import dev.keel.protocol.wire.TopicRequest.Locate;
 import dev.keel.protocol.wire.TopicRequest.MarkStored;
+import dev.keel.protocol.wire.TopicRequest.NoteBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,8 @@ final class ProducerOwnership {
               new ClaimName(topic, name.ownedBy(owner), first, rules);
           case MarkStored(var topic, var name, var claim, long below) ->
               new MarkStored(topic, name.ownedBy(owner), claim, below);
+          case NoteBatch(var topic, var name, var end) ->
+              new NoteBatch(topic, name.ownedBy(owner), end);
           default -> request;
         };
     return (Request<R>) owned;

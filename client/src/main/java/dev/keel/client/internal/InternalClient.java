@@ -19,6 +19,7 @@ import dev.keel.client.internal.admin.KeelAdmin;
 import dev.keel.client.internal.group.GroupCalls;
 import dev.keel.client.internal.group.Heartbeats;
 import dev.keel.client.internal.group.KeelConsumer;
+import dev.keel.client.internal.produce.BatchNotes;
 import dev.keel.client.internal.produce.InFlightWindows;
 import dev.keel.client.internal.produce.KeelProducer;
 import dev.keel.client.internal.produce.NameTerms;
@@ -147,6 +148,10 @@ public final class InternalClient implements KeelClient {
 
   public KeelProducer producer(ProducerOptions options, NameTerms terms) {
     return new KeelProducer(session, inFlightWindows, options, terms);
+  }
+
+  public BatchNotes batchNotes(String topic, ProducerOptions options, NameTerms terms) {
+    return new BatchNotes(session, topic, options, terms);
   }
 
   /** The ranges that have any of these keys, and a writer. */

@@ -12,6 +12,7 @@ import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.RecentBatches;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.SequenceRules;
 import dev.keel.protocol.segment.TopicId;
@@ -164,6 +165,14 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   @Tag(261)
   record MarkStored(TopicName topic, ProducerId name, NameClaim claim, long below)
       implements TopicRequest<Done> {}
+
+  /**
+   * A Kafka listener is about to store a batch with this {@code end}, or only asks. It fails with
+   * {@code CONFLICT} below the name's floor, and with {@code BAD_REQUEST} if the name is not known.
+   */
+  @Tag(263)
+  record NoteBatch(TopicName topic, ProducerId name, RecentBatches.@Nullable End end)
+      implements TopicRequest<RecentBatches> {}
 
   @Tag(211)
   record Resolve(TopicName topic, StartPosition start) implements TopicRequest<ResolvedStart> {}

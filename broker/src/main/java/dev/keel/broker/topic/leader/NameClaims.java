@@ -9,9 +9,11 @@ import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.NameClaim;
+import dev.keel.protocol.segment.RecentBatches;
 import dev.keel.protocol.segment.SequenceRules;
 import dev.keel.protocol.wire.TopicRequest.ClaimName;
 import dev.keel.protocol.wire.TopicRequest.MarkStored;
+import dev.keel.protocol.wire.TopicRequest.NoteBatch;
 
 /** Serves the requests with which named producers begin, and report their progress. */
 final class NameClaims {
@@ -46,6 +48,16 @@ final class NameClaims {
       done.refuse(ErrorCode.BAD_REQUEST, "The sequence number is out of range.");
     } else {
       context.leadership().propose(new TopicCommand.Mark(request), done);
+    }
+  }
+
+  void note(Topic topic, NoteBatch request, Callback<RecentBatches> done) {
+    Runnable answer = () -> done.complete(topic.producers().recentBatchesOf(request.name()));
+    if (request.end() == null) {
+      answer.run();
+    } else {
+      var command = new TopicCommand.Note(request.topic(), request.name(), request.end());
+      context.leadership().propose(command, done.delegateFailure(applied -> answer.run()));
     }
   }
 

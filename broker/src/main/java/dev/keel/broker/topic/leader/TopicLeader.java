@@ -299,6 +299,8 @@ public final class TopicLeader {
                   identify.replyTo(done).ok(new TopicRequest.IdentifyTopic.Identity(topic.id())));
       case TopicRequest.ClaimName claim ->
           withTopic(claim.topic(), done, topic -> names.claim(topic, claim, claim.replyTo(done)));
+      case TopicRequest.NoteBatch note ->
+          withTopic(note.topic(), done, topic -> names.note(topic, note, note.replyTo(done)));
       case TopicRequest.MarkStored mark -> names.markStored(mark, mark.replyTo(done));
       case Resolve resolve ->
           withTopic(

@@ -5,7 +5,9 @@ import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.RecentBatches;
 import dev.keel.protocol.wire.TopicRequest.ClaimName;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a topic knows of one name. Every record from {@code floor} up to {@code next} is stored.
@@ -13,6 +15,7 @@ import dev.keel.protocol.wire.TopicRequest.ClaimName;
  * @param ahead for each key, the last number in a sealed segment, where that is {@code next} or
  *     more
  * @param usedByMillis a time by which the name had last been used, or {@link ProducerTable#UNDATED}
+ * @param recent only Kafka's producers have any
  */
 public record NamedProducer(
     ProducerId name,
@@ -22,7 +25,8 @@ public record NamedProducer(
     long next,
     StepFunction ahead,
     long usedByMillis,
-    boolean outlivesTopic) {
+    boolean outlivesTopic,
+    @Nullable RecentBatches recent) {
   static NamedProducer of(ClaimName claim, long incarnation) {
     return new NamedProducer(
         claim.name(),
@@ -32,7 +36,8 @@ public record NamedProducer(
         claim.first(),
         StepFunction.NONE,
         ProducerTable.UNDATED,
-        claim.rules().outlivesTopic());
+        claim.rules().outlivesTopic(),
+        null);
   }
 
   /** The identity that its batches bear. */
@@ -57,7 +62,7 @@ public record NamedProducer(
     long raised = Math.max(next, sequence);
     StepFunction left = ahead.map(last -> last < raised ? StepFunction.ABSENT : last);
     return new NamedProducer(
-        name, incarnation, floor, losses, raised, left, usedByMillis, outlivesTopic);
+        name, incarnation, floor, losses, raised, left, usedByMillis, outlivesTopic, recent);
   }
 
   /**
@@ -73,7 +78,8 @@ public record NamedProducer(
         raised.next,
         raised.ahead,
         usedByMillis,
-        outlivesTopic);
+        outlivesTopic,
+        recent);
   }
 
   /**
@@ -83,16 +89,34 @@ public record NamedProducer(
   NamedProducer afterLoss() {
     int counted = outlivesTopic ? losses : losses + 1;
     return new NamedProducer(
-        name, incarnation, next, counted, next, ahead, usedByMillis, outlivesTopic);
+        name, incarnation, next, counted, next, ahead, usedByMillis, outlivesTopic, recent);
   }
 
   NamedProducer sealed(KeyRange keys, long last) {
     StepFunction raised = last < next ? ahead : ahead.max(StepFunction.over(keys, last));
     return new NamedProducer(
-        name, incarnation, floor, losses, next, raised, usedByMillis, outlivesTopic);
+        name, incarnation, floor, losses, next, raised, usedByMillis, outlivesTopic, recent);
+  }
+
+  RecentBatches recentBatches() {
+    return recent == null ? RecentBatches.NONE : recent;
+  }
+
+  NamedProducer noting(RecentBatches.End end) {
+    return new NamedProducer(
+        name,
+        incarnation,
+        floor,
+        losses,
+        next,
+        ahead,
+        usedByMillis,
+        outlivesTopic,
+        recentBatches().with(end));
   }
 
   NamedProducer dated(long millis) {
-    return new NamedProducer(name, incarnation, floor, losses, next, ahead, millis, outlivesTopic);
+    return new NamedProducer(
+        name, incarnation, floor, losses, next, ahead, millis, outlivesTopic, recent);
   }
 }

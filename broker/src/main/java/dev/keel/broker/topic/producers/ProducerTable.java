@@ -11,6 +11,7 @@ import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.RecentBatches;
 import dev.keel.protocol.wire.TopicRequest.ClaimName;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -52,6 +53,9 @@ public final class ProducerTable {
       Failure.refused(
           ErrorCode.BAD_REQUEST,
           "The producer's earlier records are not all stored: send them first.");
+
+  private static final Failure UNCLAIMED =
+      Failure.refused(ErrorCode.BAD_REQUEST, "No Kafka producer has claimed that name.");
 
   /** The name that has been unused for longest comes first. */
   private final SequencedMap<ProducerId, NamedProducer> names = new LinkedHashMap<>();
@@ -119,6 +123,23 @@ public final class ProducerTable {
       return Result.refused(ErrorCode.CONFLICT, "The topic has forgotten the producer's name.");
     }
     use(known.storedBelow(below));
+    return Result.ok(Done.DONE);
+  }
+
+  public Result<RecentBatches> recentBatchesOf(ProducerId name) {
+    NamedProducer known = names.get(name);
+    return known == null ? Result.failed(UNCLAIMED) : Result.ok(known.recentBatches());
+  }
+
+  /** A new epoch raises the floor before it reads the notes, so it misses no batch of the last. */
+  public Result<Done> note(ProducerId name, RecentBatches.End end) {
+    NamedProducer known = names.get(name);
+    if (known == null || !known.outlivesTopic()) {
+      return Result.failed(UNCLAIMED);
+    } else if (end.number() < known.floor()) {
+      return Result.failed(NameClaim.NUMBER_PASSED);
+    }
+    use(known.noting(end));
     return Result.ok(Done.DONE);
   }
 

@@ -7,6 +7,8 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Placement;
+import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.RecentBatches;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.OrphanedTail;
@@ -68,6 +70,9 @@ public sealed interface TopicCommand {
 
   @Tag(41)
   record Mark(TopicRequest.MarkStored request) implements TopicCommand {}
+
+  @Tag(43)
+  record Note(TopicName topic, ProducerId name, RecentBatches.End end) implements TopicCommand {}
 
   /** Dates the topics' producers by a reading of the majority's clocks, and expires idle ones. */
   @Tag(42)

@@ -173,6 +173,8 @@ public final class TopicStateMachine {
       case TopicCommand.Claim claim ->
           find(claim.request().topic(), claim.topic()).then(topic -> producers.claim(topic, claim));
       case TopicCommand.Mark(var mark) -> producers.mark(mark);
+      case TopicCommand.Note note ->
+          find(note.topic()).then(topic -> topic.producers().note(note.name(), note.end()));
       case TopicCommand.AgeProducers(var now) -> producers.age(now);
       case TopicCommand.CutSegments cut -> editor.cut(cut);
       case TopicCommand.DateSegments date -> editor.date(date);
