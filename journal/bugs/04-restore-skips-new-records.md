@@ -6,7 +6,7 @@
 
 **Fix:** An explicit step that starts a new epoch would fail whoever forgets it, and from inside a restore looks just like a restart of all. So both are treated alike (`RestoreGap`): if a segment is sealed by fencing, and one of those replicas has ever been restarted, the successor starts at a position that rises with the time. What the restore took away lies in a gap, as after a revival. An old cursor need not be refused, since it is before every new record, and no id is used twice. A running member is refused and joins again: see [55](55-restore-wedges-clients.md).
 
-A review found two holes. One clock that was behind prevented the gap, so the vnode's majority now decides if the fenced replicas disagree. And a revival skipped 2^40 positions, which is 37 hours of that time, so a restore in those hours left no gap; it now skips 2^29, or 66 s. A majority of wrong clocks [still defeats it](110-restore-under-wrong-clocks.md).
+A review found two holes. One clock that was behind prevented the gap, so the vnode's majority now decides if the fenced replicas disagree. And a revival skipped 2^40 positions, which is 37 hours of that time, so a restore in those hours left no gap; it now skips 2^29, or 66 s. A majority of wrong clocks still defeated it, so the gap [has since been made random](110-restore-under-wrong-clocks.md), and such a cursor is refused.
 
 **Test:** `RestoredClusterMembersTest`, `RestoredClusterCursorsTest`, `RestoreUnderWrongClocksTest` and `OfflineRangeTest.aCursorFromAfterARevivalSkipsNothingAfterARestore`.
 

@@ -2,14 +2,20 @@
 
 **Showed:** all brokers were restored while their clocks were a year behind. A cursor from before was refused as beyond the end, until the clocks were right and the range next failed over. It then skipped all that lay between. If the clocks were instead a year ahead at some failover before the backup, the cursor skips at once and ids are used twice, at any restore in that year.
 
-**Cause:** the [gap after a restore](04-restore-skips-new-records.md) comes from the time of day. The restart after the backup and the one after the restore begin from the same disks, and nothing else on the brokers says which is the later.
+**Cause:** the [gap after a restore](04-restore-skips-new-records.md) came from the time of day. The restart after the backup and the one after the restore begin from the same disks, and nothing else on the brokers says which is the later.
 
-**Open:** one wrong clock no longer matters. For more, no rule on positions alone can work, for the reason above. These were weighed, and none was built:
+**Fix:** no clock is read. The gap is random, up to 2^54 positions, so a position's high bits are in effect a random epoch, which every cursor and id names at no cost in format.
+A topic remembers the positions that each range has skipped, at such a gap or at a merge. No reader of this history was ever there, so refusing them refuses no valid cursor.
+A read, a group's start, and a member's fetch or commit are refused there, and beyond the active segment's limit. A member is told `NOT_OWNER`, and goes on from the committed cursor.
+A cursor within the limit of a segment that both histories share is before every later record, and is served ([98](98-late-rollback-reuses-positions.md)).
 
-- **Skip a fixed distance.** Both restarts skip the same one.
-- **Skip a random distance.** Half of the time the old cursor is still ahead, and a later skip passes it.
-- **Refuse the cursor.** This would work with no clock: each such seal draws a random epoch, a topic remembers its epochs, and cursors and ids name theirs. It changes every cursor and id, and is the fix left to try.
+Two limits remain:
 
-**Test:** `RestoreUnderWrongClocksTest`, whose two cases with all clocks wrong are expected to fail. Those with one wrong clock are the controls.
+- **Chance.** A stale cursor passes if it falls where the new history has been: its keys' records and 2^29 for each gap, in a spread that starts at 2^54 and is 2^48 after a thousand gaps. That is one in 30 million at first, and one in 500,000 then.
+  The spread shrinks so that positions last for billions of gaps.
+- **Memory.** A range remembers 1,024 gaps above its floor. A stale cursor that is first used after so many further failovers, within the retention, is served.
 
-**Cost:** none.
+**Test:** `RestoreUnderWrongClocksTest`, `RestoredClusterCursorsTest`, `CommitCoverageTest.aCursorOfRecordsThatARestoreTookBackHasLostItsKeysToo` and `RestoreGapTest`.
+
+**Cost:** a reader whose cursor is from after the backup is now refused, where right clocks let it carry on. Positions take up to nine bytes, and a range's `start` in JSON can exceed 2^53.
+A group's first commit beyond a gap costs a request, and so does a fetch from far behind what its gateway has seen. Format: a snapshot item for each gap, and `Fenced` loses its time.

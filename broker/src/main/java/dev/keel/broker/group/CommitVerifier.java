@@ -6,7 +6,7 @@ import dev.keel.broker.group.state.SubscribedTopic;
 import dev.keel.broker.limits.RequestWaits;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
-import dev.keel.common.Outcome;
+import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.cursor.SignedEnd;
 import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.keys.KeyRange;
@@ -16,6 +16,7 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.wire.GroupRequest.Commit;
 import dev.keel.protocol.wire.TopicRequest.CheckAcknowledged;
@@ -60,8 +61,10 @@ final class CommitVerifier {
       SubscribedTopic topic = advance.subscribedTopic();
       TopicId id = topic.layout().id();
       StepFunction advanced = advance.to().above(topic.committed());
-      StepFunction unproven =
-          advanced.above(provenBy(signedEnds.getOrDefault(id, List.of()), advanced));
+      // A signed end outlives a restore, so it proves nothing beyond a jump of the positions.
+      StepFunction near = topic.committed().map(position -> position + Segment.MAX_RECORDS);
+      StepFunction proven = provenBy(signedEnds.getOrDefault(id, List.of()), advanced);
+      StepFunction unproven = advanced.above(proven.combine(near, Math::min));
       if (!unproven.isEmpty()) {
         checks.add(new CheckAcknowledged(topic.topic(), id, unproven));
       }
@@ -126,7 +129,7 @@ final class CommitVerifier {
   private static Result<Done> verdictOf(Failure failure) {
     return switch (failure.code()) {
       case NO_SUCH_TOPIC -> Result.ok(Done.DONE);
-      case INVALID_CURSOR -> Result.failed(failure.withOutcome(Outcome.REFUSED));
+      case INVALID_CURSOR -> Result.failed(DecodedCursor.refusalOfAMember(failure));
       default -> Result.failed(UNVERIFIED);
     };
   }

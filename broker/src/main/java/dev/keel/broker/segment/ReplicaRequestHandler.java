@@ -96,8 +96,7 @@ public final class ReplicaRequestHandler {
       done.refuse(ErrorCode.UNAVAILABLE, "This broker's copy of the segment is being mended.");
     } else {
       CopySummary summary = store.summary(segment.id());
-      store.afterFlush(
-          () -> done.ok(new Fence.Fenced(summary, boots, context.loop().wallMillis())));
+      store.afterFlush(() -> done.ok(new Fence.Fenced(summary, boots)));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.keel.common.Bytes;
 import dev.keel.common.Cursor;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
+import dev.keel.common.Outcome;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.codec.MalformedException;
@@ -43,6 +44,11 @@ public record DecodedCursor(
       Failure.refused(
           ErrorCode.INVALID_CURSOR,
           "The cursor lies beyond the topic's last record: pass one exactly as Keel gave it.");
+
+  public static final Failure TAKEN_BACK =
+      Failure.refused(
+          ErrorCode.INVALID_CURSOR,
+          "The cursor is from records that a restore of the brokers has taken back: start from the time of the backup, or from an earlier cursor.");
 
   private static final byte VERSION = 1;
   private static final Codec<DecodedCursor> CODEC = Codec.of(DecodedCursor.class);
@@ -133,6 +139,16 @@ public record DecodedCursor(
             ErrorCode.NOT_OWNER,
             "The cursor is later than its group, as after a restore: go on with no cursor.")
         : Result.ok(issuer);
+  }
+
+  /** On {@code NOT_OWNER} every client drops its cursor, and goes on from the committed one. */
+  public static Failure refusalOfAMember(Failure failedCheck) {
+    Failure refusal = failedCheck.withOutcome(Outcome.REFUSED);
+    return refusal.equals(TAKEN_BACK)
+        ? Failure.refused(
+            ErrorCode.NOT_OWNER,
+            "The cursor is from records that a restore of the brokers has taken back: go on with no cursor.")
+        : refusal;
   }
 
   /** The refusal of a cursor that says nothing of this topic. */

@@ -10,10 +10,7 @@ import dev.keel.protocol.keys.StepFunction;
  * @param start its first position, which is the highest end among the segments that it follows
  */
 public record Segment(SegmentId id, KeyRange keys, long start, Placement placement) {
-  /**
-   * A revival skips so many positions. That must stay well below those that a restore skips in the
-   * time that it takes, which are half a billion a minute.
-   */
+  /** A revival skips so many positions. */
   public static final long MAX_RECORDS = 1L << 29;
 
   /** No copy of this segment ever ends beyond this position. */

@@ -117,7 +117,7 @@ public sealed interface DataRequest<R> extends Request<R> {
   /** Has a replica flush a fence, and then say what it holds, unless that is damaged. */
   @Tag(107)
   record Fence(Segment segment) implements DataRequest<Fence.Fenced>, BetweenBrokers {
-    public record Fenced(CopySummary copy, BootHistory witness, long wallMillis) {}
+    public record Fenced(CopySummary copy, BootHistory witness) {}
   }
 
   /**

@@ -72,6 +72,10 @@ public final class PositionResolver {
       done.fail(refusal);
       return;
     }
+    if (topic.isOfAnotherHistory(positions)) {
+      done.fail(DecodedCursor.TAKEN_BACK);
+      return;
+    }
     Gather.<ActiveRange, Done>all(
         List.copyOf(topic.ranges()),
         (range, checked) -> {

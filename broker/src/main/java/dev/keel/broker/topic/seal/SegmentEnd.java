@@ -27,6 +27,11 @@ record SegmentEnd(CopySummary summary, List<PossibleTail> tails, List<Fence.Fenc
         unheard.map(disk -> new PossibleTail(segment.id(), disk, end, witnesses)).toList());
   }
 
+  /** Whether it rests on a disk that has been restarted, and so perhaps restored. */
+  boolean mayBeRolledBack() {
+    return replies.stream().anyMatch(reply -> !reply.witness().past().isEmpty());
+  }
+
   /** The same end, as found from these replies and not from the segment's writer. */
   SegmentEnd foundFrom(List<Fence.Fenced> fences) {
     return new SegmentEnd(summary, tails, fences);

@@ -158,10 +158,7 @@ public final class SegmentSealer {
     Gather.all(
         sealJob.ranges,
         (range, found) -> findEnd(sealJob.topic, range, found),
-        finished.<List<SegmentEnd>>delegateFailure(
-            ends ->
-                RestoreGap.lowestStartAfter(
-                    ends, context, start -> commit(sealJob, ends, start, finished))));
+        finished.<List<SegmentEnd>>delegateFailure(ends -> commit(sealJob, ends, finished)));
   }
 
   /** An offline range must not hold up the buddy that it was being merged with. */
@@ -222,8 +219,7 @@ public final class SegmentSealer {
     }
   }
 
-  private void commit(
-      SealJob sealJob, List<SegmentEnd> ends, long lowestStart, Callback<Done> done) {
+  private void commit(SealJob sealJob, List<SegmentEnd> ends, Callback<Done> done) {
     List<Placement> placements =
         placer.place(
             sealJob.plan.successors().size(), sealJob.ids(), placementsAfterSeals(sealJob.topic));
@@ -243,7 +239,7 @@ public final class SegmentSealer {
                 sealJob.plan,
                 placements,
                 kept.stream().flatMap(end -> end.tails().stream()).toList(),
-                lowestStart),
+                RestoreGap.lowestStartAfter(sealJob.ranges, ends, context.loop().random())),
             result -> {
               finishing.remove(sealJob);
               done.complete(result);

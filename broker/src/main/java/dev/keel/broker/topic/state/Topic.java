@@ -8,6 +8,7 @@ import dev.keel.common.ErrorCode;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
@@ -51,6 +52,7 @@ public final class Topic {
   private final ProducerTable producers = new ProducerTable();
   private final NavigableSet<Long> boundaries;
   private final Gaps gaps = new Gaps();
+  private final SkippedPositions skipped = new SkippedPositions();
   private final List<SharedFloor> sharedFloors;
   private TopicSettings settings;
   private long settingsVersion;
@@ -121,6 +123,25 @@ public final class Topic {
 
   public Gaps gaps() {
     return gaps;
+  }
+
+  SkippedPositions skipped() {
+    return skipped;
+  }
+
+  /** Whether a cursor is where no reader has been, but one of another history may have. */
+  public boolean isOfAnotherHistory(StepFunction cursor) {
+    if (skipped.isEmpty()) {
+      return false;
+    }
+    // A producer asks for the tail, which is beyond every limit.
+    return skipped.includeAnyOf(cursor)
+        || (cursor.lowest() != SegmentLocation.TAIL
+            && ranges.values().stream()
+                .anyMatch(
+                    range ->
+                        KeySet.of(range.keys()).select(cursor).highest()
+                            > range.segment().positionLimit()));
   }
 
   /** Whether records were given up in order to delete it, so that every leader must go on. */
@@ -196,6 +217,9 @@ public final class Topic {
    * The next segment for each key of {@code from}; or a refusal, if records ahead of it are gone.
    */
   public Result<List<SegmentLocation>> locations(StepFunction from) {
+    if (isOfAnotherHistory(from)) {
+      return Result.failed(DecodedCursor.TAKEN_BACK);
+    }
     if (new KeySet(from).select(floor).exceeds(from)) {
       return Result.refused(
           ErrorCode.CURSOR_EXPIRED,
@@ -254,6 +278,14 @@ public final class Topic {
     Map<Long, ActiveRange> ending = ranges.subMap(plan.keys().from(), plan.keys().to());
     boolean isRoll = ending.size() == plan.successors().size();
     long version = isRoll ? rangeAt(plan.keys().from()).layoutVersion() : layoutVersion;
+    for (ActiveRange range : ending.values()) {
+      // Up to the limit, a cursor may have read records of that segment which a restore took back.
+      // It is before every later record, and stays valid.
+      long limit = range.segment().positionLimit();
+      if (limit < start) {
+        skipped.add(new SkippedPositions.Skip(range.keys(), limit, start));
+      }
+    }
     ending.clear();
     for (int i = 0; i < plan.successors().size(); i++) {
       KeyRange keys = plan.successors().get(i);
@@ -281,6 +313,7 @@ public final class Topic {
           return Optional.empty();
         });
     floor = gaps.expireWith(gone, floor.max(raised));
+    skipped.dropBelow(floor);
     return gone;
   }
 
@@ -320,6 +353,7 @@ public final class Topic {
     out.accept(new TopicSnapshotItem.Producers(name, producers.save()));
     sealedSegments.save(name, out);
     gaps.all().forEach(gap -> out.accept(new TopicSnapshotItem.Lost(name, gap)));
+    skipped.forEach(skip -> out.accept(new TopicSnapshotItem.Skipped(name, skip)));
     if (mustBeDeleted) {
       out.accept(new TopicSnapshotItem.MustBeDeleted(name));
     }

@@ -47,6 +47,9 @@ public sealed interface TopicSnapshotItem {
   @Tag(9)
   record Lost(TopicName topic, Gap gap) implements TopicSnapshotItem {}
 
+  @Tag(30)
+  record Skipped(TopicName topic, SkippedPositions.Skip skip) implements TopicSnapshotItem {}
+
   @Tag(10)
   record MustBeDeleted(TopicName topic) implements TopicSnapshotItem {}
 

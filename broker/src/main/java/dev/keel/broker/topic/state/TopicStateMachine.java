@@ -495,6 +495,8 @@ public final class TopicStateMachine {
           requireNonNull(byName.get(topic)).sealedSegments().restoreRecent(page);
       case TopicSnapshotItem.Lost(TopicName topic, Gap gap) ->
           requireNonNull(byName.get(topic)).gaps().add(gap);
+      case TopicSnapshotItem.Skipped(var topic, var skip) ->
+          requireNonNull(byName.get(topic)).skipped().add(skip);
       case TopicSnapshotItem.MustBeDeleted(TopicName topic) ->
           requireNonNull(byName.get(topic)).markForDeletion();
       case TopicSnapshotItem.Tail(PossibleTail tail) -> tails.put(tail);

@@ -48,7 +48,7 @@ public final class ClientSession {
     /** Stops at once, failing whatever is outstanding. */
     void abort();
 
-    /** The cluster has been restored from a backup. Cursors stay valid, but tokens do not. */
+    /** The cluster has been restored from a backup. Tokens from before it are not valid. */
     default void restored() {}
   }
 

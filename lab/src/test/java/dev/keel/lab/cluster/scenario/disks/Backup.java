@@ -1,7 +1,11 @@
 package dev.keel.lab.cluster.scenario.disks;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import dev.keel.client.Start;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.simulator.Drive;
@@ -22,6 +26,15 @@ public final class Backup {
     cluster.brokers().forEach(broker -> backup.copies.put(broker, broker.machine().drive().copy()));
     cluster.brokers().forEach(SimBroker::start);
     return backup;
+  }
+
+  /** Asserts that a reader is refused, and told of the restore. */
+  public static void assertIsTakenBack(SimCluster cluster, String topic, Start start) {
+    assertThatExceptionOfType(KeelException.class)
+        .isThrownBy(() -> cluster.read(topic, start))
+        .withMessageContaining("a restore of the brokers has taken back")
+        .extracting(KeelException::code)
+        .isEqualTo(ErrorCode.INVALID_CURSOR);
   }
 
   /** Kills the broker, and puts its copy back. */

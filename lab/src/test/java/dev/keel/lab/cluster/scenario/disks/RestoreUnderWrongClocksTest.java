@@ -1,11 +1,13 @@
 package dev.keel.lab.cluster.scenario.disks;
 
+import static dev.keel.lab.cluster.scenario.disks.Backup.assertIsTakenBack;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.ReadRecord;
+import dev.keel.client.RecordId;
 import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -13,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A cursor from before a restore must skip no record from after it. */
+/** A cursor of records that a restore took back is refused, and one from the backup is not. */
 class RestoreUnderWrongClocksTest {
   private static final Duration YEAR = Duration.ofDays(365);
   private static final Duration WHILE = Duration.ofSeconds(30);
@@ -39,32 +41,37 @@ class RestoreUnderWrongClocksTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 110, with = "after the cursor")
   void allClocksAreBehindAtTheRestore() {
     restoreAndResume(cluster.brokers());
   }
 
   @Test
-  @ExpectedToFail(bug = 110, with = "after the cursor")
   void allClocksWereAheadAtARestartBeforeTheBackup() {
     restartAll(cluster.brokers());
     restoreAndResume(List.of());
   }
 
   private void restoreAndResume(List<SimBroker> behind) {
+    Start kept = Start.from(cluster.read("arrivals", Start.LATEST).cursor());
     Backup backup = Backup.of(cluster);
     cluster.publish("arrivals", "a-gone");
     Start saved = Start.from(cluster.read("arrivals", Start.LATEST).cursor());
+    RecordId gone = cluster.read("arrivals", kept).records().getFirst().id();
 
     cluster.runFor(WHILE);
     behind.forEach(broker -> broker.machine().clock().jump(YEAR.negated()));
     backup.restore();
     cluster.runFor(WHILE);
     cluster.publish("arrivals", "a-new-1", "a-new-2");
+    assertIsTakenBack(cluster, "arrivals", saved);
     behind.forEach(broker -> broker.machine().clock().correct());
     restartAll(List.of());
 
-    assertThat(cluster.readValues("arrivals", saved))
+    assertIsTakenBack(cluster, "arrivals", saved);
+    assertThat(cluster.read("arrivals", kept).records())
+        .extracting(ReadRecord::id)
+        .doesNotContain(gone);
+    assertThat(cluster.readValues("arrivals", kept))
         .as("the records after the cursor")
         .containsExactly("a-new-1", "a-new-2", "a-restarted");
   }

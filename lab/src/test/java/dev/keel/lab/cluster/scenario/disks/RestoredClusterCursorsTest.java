@@ -11,15 +11,19 @@ import dev.keel.client.ReadRecord;
 import dev.keel.client.Reader;
 import dev.keel.client.RecordId;
 import dev.keel.client.Start;
+import dev.keel.common.Bytes;
 import dev.keel.common.Cursor;
 import dev.keel.common.ErrorCode;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.simulator.Drive;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Applications hold cursors and ids of records that a restore of all brokers then takes away. */
@@ -41,16 +45,56 @@ class RestoredClusterCursorsTest {
   }
 
   @Test
-  void aSavedCursorSkipsNoNewRecordHoweverOftenTheBackupIsRestored() {
-    for (int restores = 0; restores < 3; restores++) {
-      Cursor saved = readAll().cursor();
+  void aSavedCursorIsRefusedHoweverOftenTheBackupIsRestored() {
+    List<Cursor> saved = new ArrayList<>();
+    for (int restores = 0; restores < 6; restores++) {
+      saved.add(readAll().cursor());
 
       restore();
       cluster.publish("arrivals", "a-new-1", "a-new-2", "a-new-3");
 
-      assertThat(cluster.readValues("arrivals", Start.from(saved)))
-          .containsExactly("a-new-1", "a-new-2", "a-new-3");
+      saved.forEach(cursor -> Backup.assertIsTakenBack(cluster, "arrivals", Start.from(cursor)));
     }
+  }
+
+  @Test
+  void noGroupStartsFromIt() {
+    Start saved = Start.from(readAll().cursor());
+    for (int restores = 0; restores < 4; restores++) {
+      restore();
+      assertThat(
+              cluster
+                  .awaitFailure(
+                      cluster.newClient().keel().join("billing", List.of("arrivals"), saved))
+                  .code())
+          .isEqualTo(ErrorCode.INVALID_CURSOR);
+    }
+  }
+
+  /** Each restart leaves a gap, which differs between the ranges. Some segments stay empty. */
+  @Test
+  void everyCursorOfTheHistoryThatGoesOnStaysValid() {
+    Map<Cursor, Integer> recordsBefore = new LinkedHashMap<>();
+    List<String> later = new ArrayList<>();
+    for (int restarts = 0; restarts < 9; restarts++) {
+      recordsBefore.put(cluster.read("arrivals", Start.LATEST).cursor(), later.size());
+      switch (restarts % 3) {
+        case 0 -> cluster.await(cluster.admin().split("arrivals", Bytes.utf8("a")));
+        case 1 -> {
+          later.add("a" + restarts);
+          cluster.publish("arrivals", later.getLast());
+        }
+        default -> cluster.await(cluster.admin().merge("arrivals", Bytes.utf8("a")));
+      }
+      recordsBefore.put(readAll().cursor(), later.size());
+      cluster.brokers().forEach(SimBroker::restart);
+      cluster.runFor(WAIT);
+    }
+
+    recordsBefore.forEach(
+        (cursor, read) ->
+            assertThat(cluster.readValues("arrivals", Start.from(cursor)))
+                .isEqualTo(later.subList(read, later.size())));
   }
 
   @Test
@@ -66,7 +110,7 @@ class RestoredClusterCursorsTest {
   }
 
   @Test
-  void aProducerAndAReaderThatKeptRunningCarryOn() {
+  void aProducerThatKeptRunningCarriesOnAndAReaderIsRefused() {
     Producer producer = application.producer();
     cluster.await(producer.send("arrivals", "a", "a-gone-3"));
     Reader reader = cluster.await(application.read("arrivals", Start.LATEST));
@@ -75,8 +119,9 @@ class RestoredClusterCursorsTest {
     restore();
     cluster.await(producer.send("arrivals", "a", "a-new"));
 
-    assertThat(SimCluster.valuesOf(cluster.await(reader.poll(10, WAIT)).records()))
-        .containsExactly("a-new");
+    assertThat(cluster.awaitFailure(reader.poll(10, WAIT)).message())
+        .isEqualTo(DecodedCursor.TAKEN_BACK.message());
+    assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsExactly("a-kept", "a-new");
   }
 
   @Test

@@ -352,6 +352,33 @@ class CommitCoverageTest {
     assertThat(recordsFor(memberRef)).isEqualTo(ALPHABET.length);
   }
 
+  /** The new records lie now above the cursor and now below it, and the gateway has seen them. */
+  @Test
+  void aCursorOfRecordsThatARestoreTookBackHasLostItsKeysToo() {
+    MemberRef memberRef = join();
+    Backup backup = Backup.of(cluster);
+    cluster.publish("arrivals", ALPHABET);
+    Cursor cursor = fetchAll(memberRef);
+
+    for (int restores = 0; restores < 8; restores++) {
+      backup.restore();
+      cluster.runFor(Duration.ofSeconds(5));
+      cluster.publish("arrivals", ALPHABET);
+      fetchAll(memberRef);
+
+      assertFails(commit(memberRef, cursor, false), "REFUSED NOT_OWNER");
+      assertFails(fetchFrom(memberRef, cursor), "REFUSED NOT_OWNER");
+    }
+  }
+
+  private Cursor fetchAll(MemberRef memberRef) {
+    Delivery delivery = cluster.await(fetchFrom(memberRef, null));
+    while (!delivery.records().isEmpty()) {
+      delivery = cluster.await(fetchFrom(memberRef, delivery.cursor()));
+    }
+    return delivery.cursor();
+  }
+
   private void assertFails(CompletableFuture<?> call, String expected) {
     Failure failure = cluster.awaitFailure(call);
     assertThat(failure.outcome() + " " + failure.code()).isEqualTo(expected);

@@ -327,7 +327,7 @@ class OfflineRangeTest {
     backup.restore();
     cluster.publish(topic, "a3");
 
-    assertThat(cluster.readValues(topic, saved)).containsExactly("a3");
+    Backup.assertIsTakenBack(cluster, topic, saved);
   }
 
   private List<SimBroker> twoReplicasThatSpareTheRaftGroups(Segment of) {
