@@ -1,12 +1,14 @@
-# 121. One token's flood of joins has other tenants' joins refused
+# 121. One token's flood of joins had other tenants' joins refused
 
-**Showed:** once one caller of a gateway has 10,000 members in a vnode, another's join there is refused as `OVERLOADED`. Promise S13 says that a flood fails no well-behaved call.
-By reading, a token can use up a vnode's [memory for groups](69-fine-cursors.md) in the same way, without a gateway. No broker stops, and the members that have joined go on.
+**Showed:** once one caller of a gateway had 10,000 members in a vnode, another's join there was refused as `OVERLOADED`. Promise S13 says that a flood fails no well-behaved call.
+A token could use up a vnode's [memory for groups](69-fine-cursors.md) in the same way, without a gateway.
 
-**Cause:** members are counted by connection, and a gateway's callers share one. Groups are counted by vnode. Nothing is counted by token.
+**Cause:** members were counted by connection, and a gateway's callers share one. Groups were counted by vnode. Nothing was counted by token.
 
-**Open:** a fix needs each group and member to carry its token's owner into the replicated state, and a quota for each owner. It was not tried. Revoking the token ends the flood, and its members then expire; its groups must be deleted.
+**Fix:** a join carries its token's owner, and a group is charged to the owner that made it. A connection's members are counted for each owner. In `GroupBudget` an owner must leave free a third of what it holds to make a group,
+and a seventh to add a member. A fixed quota would waste most of a vnode that has one tenant. With this rule a flood leaves an eighth of what it found free, and whoever holds less than the flood can still add members.
+[Replacing a member](129-budget-below-use.md) needs no room.
 
-**Test:** `RunawayMemberTest.oneCallerOfAGatewayLeavesRoomForAnother`, expected to fail. Its control has 1,000 members.
+**Test:** `RunawayMemberTest.oneCallerOfAGatewayLeavesRoomForAnother`, whose joins now name their owners as a gateway's do; `GroupBudgetTest.anOwnerThatTakesAllThatItCanLeavesRoomForAnother`; `GroupOwnershipTest`.
 
-**Cost:** none.
+**Cost:** a new field in `Join`, in its Raft entry and in the snapshot. An owner that is alone can use seven eighths of the budget, and not all. Beside a flood, an owner that holds over a quarter of a vnode can make no more groups there.

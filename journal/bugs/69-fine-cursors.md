@@ -15,6 +15,6 @@ The first budget had four holes:
 
 **Test:** `FineCursorsIT`, `GroupBudgetTest`, which applies the entries of each kind, and `HugeCursorTest`.
 
-**Cost:** A vnode of 16 MiB holds about 8,000 small groups, so 64 vnodes hold 500,000. The budget is shared: a tenant that fills it keeps others from making groups there, or even adding members, until its own are deleted. A broker with a smaller heap than its peers' is not protected. There is a new Raft command, and a new item in the snapshot.
+**Cost:** A vnode of 16 MiB holds about 8,000 small groups, so 64 vnodes hold 500,000. Tenants [share it](121-one-tenant-uses-up-joins.md). A broker with a smaller heap than its peers' is not protected. There is a new Raft command, and a new item in the snapshot.
 
 A flood of such joins that does not wait for their answers is [bug 126](126-join-flood.md).

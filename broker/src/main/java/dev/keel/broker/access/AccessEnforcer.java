@@ -10,6 +10,7 @@ import dev.keel.protocol.search.SearchQuery;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest;
+import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
 import dev.keel.protocol.wire.RequestTimeouts;
@@ -130,6 +131,8 @@ public final class AccessEnforcer implements RpcHandler {
       case TopicRequest.Locate locate
           when principal.may(Permission.topic(Right.CONSUME, locate.topic().value())) ->
           forward(caller, locate, found -> signer.sign(locate.topic(), found), done);
+      case GroupRequest.Join join when principal.owner() != null ->
+          forward(caller, join.by(principal.owner()), joined -> joined, done);
       case VnodeRequest.ListTopics list -> forward(caller, list, topicsOf(principal)::filter, done);
       case VnodeRequest.ListGroups list -> forward(caller, list, groupsOf(principal)::filter, done);
       case VnodeRequest.SearchTopics search ->

@@ -325,7 +325,8 @@ public final class Coordinator {
             topics ->
                 admit(
                     request.group(),
-                    GroupChange.Admit.of(request.nonce(), topics, request.seen()),
+                    GroupChange.Admit.of(request.nonce(), topics, request.seen())
+                        .by(request.owner()),
                     admitted)));
   }
 

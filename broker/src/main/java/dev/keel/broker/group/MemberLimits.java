@@ -12,15 +12,17 @@ import dev.keel.protocol.wire.Notice;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a client that joins without end from filling a vnode's memory. {@link Group} bounds the
  * members of one group; this bounds those of one connection.
  */
 final class MemberLimits {
-  /**
-   * A gateway's members share one connection, and so does a process with thousands of consumers.
-   */
+  /** A gateway's callers share its connection, so each owner's groups are counted apart. */
+  record Client(Consumer<Notice> connection, @Nullable String owner) {}
+
+  /** A process may have thousands of consumers. */
   private static final int MAX_MEMBERS_PER_CLIENT = 10_000;
 
   private static final Failure TOO_MANY_MEMBERS =
@@ -32,7 +34,7 @@ final class MemberLimits {
   private final SessionTimeouts sessions;
 
   /** Joins that were let in, and have not been answered. */
-  private final Map<Consumer<Notice>, Integer> joining = new HashMap<>();
+  private final Map<Client, Integer> joining = new HashMap<>();
 
   MemberLimits(GroupStateMachine groups, SessionTimeouts sessions) {
     this.groups = groups;
@@ -44,11 +46,13 @@ final class MemberLimits {
    */
   void admit(
       Join request,
-      Consumer<Notice> client,
+      Consumer<Notice> connection,
       Callback<Assignment> done,
       Consumer<Callback<Assignment>> join) {
     Group group =
         groups.find(request.group()) instanceof Result.Ok<Group>(var found) ? found : null;
+    Client client =
+        new Client(connection, group == null ? request.owner() : group.account().owner());
     if (sessions.membersOf(client) + joining.getOrDefault(client, 0) >= MAX_MEMBERS_PER_CLIENT
         && (group == null || group.memberWithNonce(request.nonce()).isEmpty())) {
       done.fail(TOO_MANY_MEMBERS);

@@ -46,9 +46,9 @@ final class RebalanceBatcher {
 
     void add(GroupChange change) {
       switch (change) {
-        case GroupChange.Admit(var nonce, var topics, var subscriptions, var seen) -> {
-          weight += topics.size();
-          changes.add(new GroupChange.Admit(nonce, topics, keepNew(subscriptions), seen));
+        case GroupChange.Admit admit -> {
+          weight += admit.topics().size();
+          changes.add(admit.carrying(keepNew(admit.subscriptions())));
         }
         case GroupChange.Relayout(var layout) -> {
           weight += layout.ranges().size() + layout.sharedFloors().size();

@@ -34,6 +34,7 @@ final class SessionTimeouts {
    */
   private static final class Entry {
     Consumer<Notice> reply = NO_CLIENT;
+    @Nullable String owner;
     long generation;
     long heardTick;
     long committedNanos;
@@ -57,8 +58,8 @@ final class SessionTimeouts {
   private final Map<MemberRef, Entry> entries = new LinkedHashMap<>();
   private final Map<MemberRef, PendingRelease> askedToRelease = new LinkedHashMap<>();
 
-  /** How many members each client's connection has last spoken for. */
-  private final Map<Consumer<Notice>, Integer> membersByClient = new HashMap<>();
+  /** How many members each client has last spoken for. */
+  private final Map<MemberLimits.Client, Integer> membersByClient = new HashMap<>();
 
   private final long firstTick;
   private long graceTicks = SessionTicks.GRACE_AFTER_FAILURE;
@@ -125,7 +126,7 @@ final class SessionTimeouts {
     return entry.committedNanos - last;
   }
 
-  int membersOf(Consumer<Notice> client) {
+  int membersOf(MemberLimits.Client client) {
     return membersByClient.getOrDefault(client, 0);
   }
 
@@ -146,6 +147,7 @@ final class SessionTimeouts {
     for (Member member : group.members()) {
       MemberRef memberRef = new MemberRef(group.name(), member.id());
       Entry entry = entries.computeIfAbsent(memberRef, unused -> newEntry());
+      entry.owner = group.account().owner();
       entry.generation = group.generation().value();
       entry.reply.accept(new Notice.AssignmentChanged(memberRef, null));
       if (member.isRevoking() && !group.released().contains(member.id())) {
@@ -260,10 +262,12 @@ final class SessionTimeouts {
   }
 
   private void moveTo(Consumer<Notice> client, Entry entry) {
-    membersByClient.computeIfPresent(entry.reply, (same, count) -> count == 1 ? null : count - 1);
+    membersByClient.computeIfPresent(
+        new MemberLimits.Client(entry.reply, entry.owner),
+        (same, count) -> count == 1 ? null : count - 1);
     entry.reply = client;
     if (!client.equals(NO_CLIENT)) {
-      membersByClient.merge(client, 1, Integer::sum);
+      membersByClient.merge(new MemberLimits.Client(client, entry.owner), 1, Integer::sum);
     }
   }
 

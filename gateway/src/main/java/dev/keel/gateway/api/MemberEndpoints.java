@@ -53,7 +53,8 @@ record MemberEndpoints(GroupCalls calls) {
     topics.forEach(topic -> request.caller().require(Permission.topic(Right.CONSUME, topic)));
     return PendingResponse.changing(
         calls
-            .join(request.name("group"), topics, ReadEndpoint.startIn(body))
+            .join(
+                request.name("group"), topics, ReadEndpoint.startIn(body), request.caller().owner())
             .thenApply(MembershipResponse::of));
   }
 

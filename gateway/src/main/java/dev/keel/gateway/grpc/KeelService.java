@@ -15,6 +15,7 @@ import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.group.MemberRef;
+import dev.keel.runtime.access.Principal;
 import io.grpc.ServerServiceDefinition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,11 +46,11 @@ record KeelService(GroupCalls calls) {
             ReadRequest.parser(),
             RpcAccess.topic(Right.CONSUME, ReadRequest::getTopic),
             caller -> new ReadResponder(client, resources, caller))
-        .changing(
+        .changingAs(
             KeelGrpc.getJoinMethod(),
             JoinRequest.parser(),
             KeelService::neededToJoin,
-            members::join)
+            caller -> request -> members.join(request, caller))
         .changing(
             KeelGrpc.getHeartbeatMethod(),
             Member.parser(),
@@ -96,13 +97,16 @@ record KeelService(GroupCalls calls) {
     return RpcAccess.group(Right.CONSUME, member.andThen(Member::getGroup));
   }
 
-  private CompletableFuture<Membership> join(JoinRequest request) {
+  private CompletableFuture<Membership> join(JoinRequest request, Principal caller) {
     if (request.getTopicsCount() == 0) {
       throw GrpcErrors.badRequest("'topics' must not be empty.");
     }
     return calls
         .join(
-            request.getGroup(), request.getTopicsList(), RecordMessages.startOf(request.getStart()))
+            request.getGroup(),
+            request.getTopicsList(),
+            RecordMessages.startOf(request.getStart()),
+            caller.owner())
         .thenApply(assignment -> membershipOf(request.getGroup(), assignment));
   }
 

@@ -54,15 +54,25 @@ final class ServiceBinder {
       Parser<Q> parser,
       RpcAccess<Q> access,
       Responder<Q, R> responder) {
-    Responder<Q, R> inMajority =
-        request -> {
-          resources.requireMajority();
-          return responder.respond(request);
-        };
+    return changingAs(method, parser, access, caller -> responder);
+  }
+
+  /** The same, for a change that depends on who asks. */
+  <Q extends Message, R extends Message> ServiceBinder changingAs(
+      MethodDescriptor<Q, R> method,
+      Parser<Q> parser,
+      RpcAccess<Q> access,
+      Function<Principal, Responder<Q, R>> responders) {
     return streaming(
         method,
-        (call, caller) ->
-            new SequentialCall<>(call, caller, resources, parser, access, inMajority, true));
+        (call, caller) -> {
+          Responder<Q, R> inMajority =
+              request -> {
+                resources.requireMajority();
+                return responders.apply(caller).respond(request);
+              };
+          return new SequentialCall<>(call, caller, resources, parser, access, inMajority, true);
+        });
   }
 
   /** The call that {@code start} makes must authorize each of its requests. */

@@ -7,7 +7,7 @@ import dev.keel.common.KeelException;
  * The rule for names of topics and groups, which keeps them safe in URLs, shells and file names.
  */
 public final class NameRules {
-  private static final int MAX_LENGTH = 200;
+  public static final int MAX_LENGTH = 200;
 
   private NameRules() {}
 

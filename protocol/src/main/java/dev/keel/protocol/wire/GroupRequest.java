@@ -17,8 +17,10 @@ import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupDescription;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberId;
+import dev.keel.protocol.topic.NameRules;
 import dev.keel.protocol.topic.TopicName;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A request for a group's coordinator: the leader of the vnode that its name hashes to. */
 public sealed interface GroupRequest<R> extends VnodeRequest<R> {
@@ -35,10 +37,17 @@ public sealed interface GroupRequest<R> extends VnodeRequest<R> {
    * @param seen the answer to a {@link GetGeneration} before the join's first copy was sent. The
    *     join fails with {@code STALE_GENERATION} once a member that joined later has gone, since
    *     that may have been its own. So a late copy brings back neither a member nor a deleted group
+   * @param owner whose share of the vnode a new group takes. A gateway names its caller's, and for
+   *     any other client the broker sets it
    */
   @Tag(301)
   record Join(
-      GroupName group, long nonce, List<TopicName> topics, StartPosition start, Generation seen)
+      GroupName group,
+      long nonce,
+      List<TopicName> topics,
+      StartPosition start,
+      Generation seen,
+      @Nullable String owner)
       implements GroupRequest<Assignment> {
     public static final int MAX_TOPICS = 1000;
 
@@ -49,15 +58,22 @@ public sealed interface GroupRequest<R> extends VnodeRequest<R> {
         throw KeelException.refused(
             ErrorCode.BAD_REQUEST, "A member must name from 1 to " + MAX_TOPICS + " topics.");
       }
+      if (owner != null && owner.length() > NameRules.MAX_LENGTH) {
+        throw KeelException.refused(ErrorCode.BAD_REQUEST, "The owner's name is too long.");
+      }
     }
 
     /** A join that has seen no generation yet. */
     public Join(GroupName group, long nonce, List<TopicName> topics, StartPosition start) {
-      this(group, nonce, topics, start, Generation.NONE);
+      this(group, nonce, topics, start, Generation.NONE, null);
     }
 
     public Join having(Generation current) {
-      return new Join(group, nonce, topics, start, current);
+      return new Join(group, nonce, topics, start, current, owner);
+    }
+
+    public Join by(@Nullable String joiner) {
+      return new Join(group, nonce, topics, start, seen, joiner);
     }
   }
 

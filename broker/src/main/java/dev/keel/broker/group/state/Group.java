@@ -49,7 +49,8 @@ public record Group(
     List<MemberId> released,
     List<SubscribedTopic> subscribedTopics,
     HandoverHistory handovers,
-    Generation newestDeparted) {
+    Generation newestDeparted,
+    GroupAccount account) {
   private static final int MAX_MEMBERS = 2048;
 
   /**
@@ -66,7 +67,8 @@ public record Group(
         List.of(),
         List.of(),
         HandoverHistory.none(generation),
-        generation);
+        generation,
+        GroupAccount.NONE);
   }
 
   public Result<Member> member(MemberId id) {
@@ -102,6 +104,10 @@ public record Group(
       }
     }
     return null;
+  }
+
+  boolean isUnmade() {
+    return subscribedTopics.isEmpty();
   }
 
   /** Counts each member's topics. */
@@ -221,7 +227,13 @@ public record Group(
         released,
         subscribedTopics,
         handovers.latest(count),
-        newestDeparted);
+        newestDeparted,
+        account);
+  }
+
+  Group with(GroupAccount other) {
+    return new Group(
+        name, generation, members, released, subscribedTopics, handovers, newestDeparted, other);
   }
 
   static Failure unknownMember(GroupName group) {
@@ -234,7 +246,7 @@ public record Group(
     if (memberWithNonce(admit.nonce()).isPresent() || canAdmit(admit) instanceof Result.Failed) {
       return this;
     }
-    Group next = this;
+    Group next = isUnmade() ? with(new GroupAccount(admit.owner(), 0)) : this;
     for (var subscription : admit.subscriptions()) {
       TopicLayout layout = subscription.layout();
       next =
@@ -262,7 +274,8 @@ public record Group(
         released,
         subscribedTopics,
         handovers,
-        isNewest ? id.joined() : newestDeparted);
+        isNewest ? id.joined() : newestDeparted,
+        account);
   }
 
   /** A member that has joined since may have earned a permit, even if it has left again. */
@@ -298,7 +311,8 @@ public record Group(
 
   private Group release(MemberId id) {
     List<MemberId> more = Stream.concat(released.stream(), Stream.of(id)).distinct().toList();
-    return new Group(name, generation, members, more, subscribedTopics, handovers, newestDeparted);
+    return new Group(
+        name, generation, members, more, subscribedTopics, handovers, newestDeparted, account);
   }
 
   private Group withoutKeys(BiFunction<Member, OwnedKeys, KeySet> which) {
@@ -325,7 +339,8 @@ public record Group(
         List.of(),
         topics,
         handovers.after(before, assigned),
-        newestDeparted);
+        newestDeparted,
+        account);
   }
 
   private Group withDormant(Set<TopicName> topics, boolean dormant) {
@@ -333,12 +348,13 @@ public record Group(
         subscribedTopics.stream()
             .map(each -> topics.contains(each.topic()) ? each.withDormant(dormant) : each)
             .toList();
-    return new Group(name, generation, members, released, updated, handovers, newestDeparted);
+    return new Group(
+        name, generation, members, released, updated, handovers, newestDeparted, account);
   }
 
   private Group with(List<Member> others) {
     return new Group(
-        name, generation, others, released, subscribedTopics, handovers, newestDeparted);
+        name, generation, others, released, subscribedTopics, handovers, newestDeparted, account);
   }
 
   private Group with(SubscribedTopic subscribedTopic) {
@@ -354,6 +370,13 @@ public record Group(
       updated.set(index, subscribedTopic);
     }
     return new Group(
-        name, generation, members, released, List.copyOf(updated), handovers, newestDeparted);
+        name,
+        generation,
+        members,
+        released,
+        List.copyOf(updated),
+        handovers,
+        newestDeparted,
+        account);
   }
 }

@@ -16,13 +16,27 @@ public sealed interface GroupChange {
    *
    * @param subscriptions may leave out those that an earlier join of the rebalance carries
    * @param seen the generation that the join quoted
+   * @param owner that of the joiner's access token
    */
   @Tag(1)
   record Admit(
-      long nonce, List<TopicName> topics, List<Subscription> subscriptions, Generation seen)
+      long nonce,
+      List<TopicName> topics,
+      List<Subscription> subscriptions,
+      Generation seen,
+      @Nullable String owner)
       implements GroupChange {
     public static Admit of(long nonce, List<Subscription> all, Generation seen) {
-      return new Admit(nonce, all.stream().map(each -> each.layout().topic()).toList(), all, seen);
+      return new Admit(
+          nonce, all.stream().map(each -> each.layout().topic()).toList(), all, seen, null);
+    }
+
+    public Admit by(@Nullable String joiner) {
+      return new Admit(nonce, topics, subscriptions, seen, joiner);
+    }
+
+    public Admit carrying(List<Subscription> some) {
+      return new Admit(nonce, topics, some, seen, owner);
     }
 
     /** {@code start} is left out if the leader found the group to be reading the topic already. */

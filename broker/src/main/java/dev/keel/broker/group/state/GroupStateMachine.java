@@ -116,7 +116,7 @@ public final class GroupStateMachine {
     Group group = findOrEmpty(name);
     Group next = group.rebalance(budget.affordable(group, changes));
     if (byName.containsKey(name) || !next.members().isEmpty()) {
-      keep(budget.trimmed(byName.get(name), next));
+      keep(budget.settled(byName.get(name), next));
     }
     for (GroupChange change : changes) {
       if (change instanceof GroupChange.Remove(var member)) {
@@ -144,7 +144,7 @@ public final class GroupStateMachine {
   }
 
   private Result<CommitEffect> plan(Group group, GroupCommand.CommitCursor commit) {
-    return CommitEffect.plan(group, commit).then(budget::check);
+    return CommitEffect.plan(group, commit).then(effect -> budget.check(group, effect));
   }
 
   /** A commit that is stale, or whose member is gone, may be the resend of one that took effect. */

@@ -7,6 +7,7 @@ import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
@@ -15,7 +16,6 @@ import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.SharedFloor;
 import dev.keel.protocol.topic.TopicLayout;
 import dev.keel.protocol.topic.TopicName;
-import dev.keel.simulator.testing.ExpectedToFail;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -39,6 +39,7 @@ class GroupBudgetTest {
 
   private GroupStateMachine groups = new GroupStateMachine();
   private long nonces;
+  private String owner = "tenant";
 
   @AfterEach
   void theStateIsWithinTheBudget() {
@@ -173,7 +174,6 @@ class GroupBudgetTest {
   /** Six brokers become five, which is the control, or three. */
   @ParameterizedTest
   @ValueSource(ints = {5, 3})
-  @ExpectedToFail(bug = 129, with = "the members of a group that existed", cases = 2)
   void aMemberIsReplacedAfterTheClusterHasShrunk(int brokers) {
     groups.apply(new GroupCommand.SetBudget(GroupBudget.limitFor(1L << 30, 64, 6)), TERM);
     List<GroupName> names = names("old.", 3_500);
@@ -188,6 +188,51 @@ class GroupBudgetTest {
         .hasSize(1);
   }
 
+  @Test
+  void halfOfAGroupsMembersAreReplacedWithNoRoomAtAllThoughItsTopicHasSplit() {
+    GroupName billing = new GroupName("billing");
+    IntStream.range(0, 4).forEach(member -> join(billing, StepFunction.ZERO));
+    groups.apply(new GroupCommand.SetBudget(0), TERM);
+    leave(billing);
+    leave(billing);
+    groups = groups.select(all -> true);
+
+    var split =
+        new GroupChange.Admit.Subscription(new TopicLayout(TOPIC, ID, 2, KeyRange.cut(2)), null);
+    List<GroupChange> joins =
+        Stream.<GroupChange>generate(
+                () -> GroupChange.Admit.of(nonces++, List.of(split), groups.generationOf(billing)))
+            .limit(3)
+            .toList();
+    groups.apply(new GroupCommand.Rebalance(billing, joins), TERM);
+
+    assertThat(membersOf(billing)).hasSize(4);
+  }
+
+  @Test
+  void anOwnerThatTakesAllThatItCanLeavesRoomForAnother() {
+    owner = "flood";
+    List<GroupName> flood = names("flood.", 12_000);
+    for (int members = 0; members < 3; members++) {
+      flood.forEach(name -> join(name, StepFunction.ZERO));
+    }
+    assertThat(groups.find(flood.getLast())).isInstanceOf(Result.Failed.class);
+    groups = groups.select(all -> true);
+
+    owner = "tenant";
+    for (GroupName name : NAMES) {
+      join(name, StepFunction.ZERO);
+      join(name, StepFunction.ZERO);
+    }
+
+    assertThat(groups.find(NAMES.getLast())).isInstanceOf(Result.Ok.class);
+    assertThat(membersOf(NAMES.getLast())).hasSize(2);
+  }
+
+  private List<Member> membersOf(GroupName name) {
+    return ((Result.Ok<Group>) groups.find(name)).value().members();
+  }
+
   private static List<GroupName> names(String prefix, int count) {
     return IntStream.range(0, count).mapToObj(i -> new GroupName(prefix + i)).toList();
   }
@@ -196,7 +241,8 @@ class GroupBudgetTest {
     var subscription =
         new GroupChange.Admit.Subscription(new TopicLayout(TOPIC, ID, 1, KeyRange.cut(1)), start);
     rebalance(
-        name, GroupChange.Admit.of(nonces++, List.of(subscription), groups.generationOf(name)));
+        name,
+        GroupChange.Admit.of(nonces++, List.of(subscription), groups.generationOf(name)).by(owner));
   }
 
   private void leave(GroupName name) {
@@ -216,7 +262,7 @@ class GroupBudgetTest {
   }
 
   private MemberId memberOf(GroupName name) {
-    return ((Result.Ok<Group>) groups.find(name)).value().members().getFirst().id();
+    return membersOf(name).getFirst().id();
   }
 
   /** A step is two longs, a range is an object of two longs, and a shared floor has a range. */

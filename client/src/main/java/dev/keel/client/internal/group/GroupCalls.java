@@ -41,11 +41,19 @@ public final class GroupCalls {
   }
 
   public CompletableFuture<Assignment> join(String group, List<String> topics, Start start) {
+    return join(group, topics, start, null);
+  }
+
+  /** {@code owner} is that of the caller's access token, and is charged for a new group. */
+  public CompletableFuture<Assignment> join(
+      String group, List<String> topics, Start start, @Nullable String owner) {
     requireNonNull(group);
     StartPosition position = StartPositions.of(start);
     List<String> names = List.copyOf(topics);
     return session.submit(
-        done -> JoinOperation.run(session, joinRequest(session, group, names, position), done));
+        done ->
+            JoinOperation.run(
+                session, joinRequest(session, group, names, position).by(owner), done));
   }
 
   /** Extends the member's session by ten seconds, and gives its current token. */

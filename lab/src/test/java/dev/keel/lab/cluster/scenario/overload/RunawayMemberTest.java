@@ -13,7 +13,6 @@ import dev.keel.protocol.group.Member;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.GroupRequest.Join;
 import dev.keel.simulator.World;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,7 +53,6 @@ class RunawayMemberTest {
   /** A gateway's callers all go through one client. A thousand members are the control. */
   @ParameterizedTest
   @ValueSource(ints = {1_000, 10_000})
-  @ExpectedToFail(bug = 121, with = "too many members", cases = 2)
   void oneCallerOfAGatewayLeavesRoomForAnother(int members) {
     List<TopicName> topics = List.of(cluster.createTopic("arrivals").name());
     SimBroker coordinator = cluster.coordinatorOf("billing");
@@ -63,13 +61,15 @@ class RunawayMemberTest {
       var unused =
           gateway.send(
               coordinator,
-              new Join(new GroupName("g" + nonce / 20), nonce, topics, StartPosition.EARLIEST));
+              new Join(new GroupName("g" + nonce / 20), nonce, topics, StartPosition.EARLIEST)
+                  .by("flood"));
       if (nonce % 500 == 499) {
         cluster.runFor(Duration.ofMillis(50));
       }
     }
 
     gateway.join(
-        coordinator, new Join(new GroupName("billing"), -1, topics, StartPosition.EARLIEST));
+        coordinator,
+        new Join(new GroupName("billing"), -1, topics, StartPosition.EARLIEST).by("tenant"));
   }
 }
