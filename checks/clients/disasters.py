@@ -1,0 +1,114 @@
+"""Faults that are beyond what Keel rides out, and an operator's remedies for them. The clients keep running."""
+
+import itertools
+import shutil
+import subprocess
+import time
+
+import rig
+from clients import TOPIC
+
+LOST_AFTER = 10
+UNCOPIED = 2  # Seconds: the most by which a third replica may lag behind the two that acknowledge.
+
+
+class Disasters:
+    """Needs what `Faults` does, and `complaints`."""
+
+    def outage(self, _, seconds):
+        """Two replicas of a range are down for longer than Kafka's producers retry. Other ranges and topics go on."""
+        with self.disturbing():
+            for broker in (pair := self.sharing_a_range()):
+                self.cluster.kill(broker)
+            time.sleep(max(seconds, 35))
+            for broker in pair:
+                self.cluster.launch(broker)
+            self.await_clean("an outage")
+
+    def restore(self, _, seconds):
+        """All brokers are stopped and copied, run on, and are then put back."""
+        cluster, brokers = self.cluster, range(self.cluster.size)
+        with self.disturbing():
+            self.stop_all()
+            backup = time.monotonic()
+            for broker in brokers:
+                shutil.copytree(cluster.data(broker), cluster.data(f"copy{broker}"))
+                cluster.launch(broker)
+            cluster.settle()
+            time.sleep(seconds)
+            self.stop_all()
+            time.sleep(1)  # The last answers reach the clients.
+            self.facts.forfeits.append((backup, time.monotonic()))
+            for broker in brokers:
+                shutil.rmtree(cluster.data(broker))
+                cluster.data(f"copy{broker}").rename(cluster.data(broker))
+                cluster.launch(broker)
+            self.await_clean("a restore")
+            time.sleep(10)
+        for name, role in list(self.clients.roles.items()):
+            if role.endswith("reader") and " error INVALID_CURSOR" in self.clients.log(name).read_text():
+                self.replace_reader(name, role)
+
+    def replace_reader(self, name, role):
+        """It has been told that its cursor was taken back, so another begins afresh."""
+        if name not in self.facts.taken_back:
+            self.facts.taken_back.add(name)
+            self.clients.launch(f"{role}{len(self.clients.roles)}", role)
+
+    def two_disks(self, _, seconds):
+        """Two replicas of a range are lost for good. The topics are revived, and two empty brokers take their places."""
+        cluster = self.cluster
+        pair = self.sharing_a_range()
+        with self.disturbing():
+            began = time.monotonic()
+            for broker in pair:
+                cluster.kill(broker)
+                shutil.rmtree(cluster.data(broker))
+            self.facts.forfeits.append((began - UNCOPIED, time.monotonic() + 0.5))
+            survivor = next(broker for broker in range(cluster.size) if broker not in pair)
+            if cluster.http(survivor, "POST", f"/v1/topics/{TOPIC}/revive", {"acceptLoss": True}).get("revived"):
+                self.complaints.append("A topic was revived before its replicas were lost.")
+            time.sleep(LOST_AFTER + 3)
+            for topic in self.topics:
+                self.insist("topic", "revive", topic, "--accept-loss")
+            time.sleep(seconds)
+            for broker in pair:
+                cluster.launch(broker)
+            self.await_clean("two lost disks")
+
+    def sharing_a_range(self):
+        """Two brokers that share a range of the topic, and no vnode. Splits make new ranges until there are such."""
+        cluster = self.cluster
+        for _ in range(30):
+            vnodes = [set(vnode["replicas"]) for vnode in cluster.http(0, "GET", "/v1/cluster")["vnodes"]]
+            pairs = [pair for each in cluster.http(0, "GET", f"/v1/topics/{TOPIC}")["ranges"]
+                     for pair in itertools.combinations([each["writer"], *each["followers"]], 2)
+                     if not any(vnode.issuperset(pair) for vnode in vnodes)]
+            if pairs:
+                return [int(name[1:]) for name in self.dice.choice(pairs)]
+            self.reshape(["split"])
+        raise TimeoutError("No two brokers share a range and no vnode: use more brokers, or fewer vnodes.")
+
+    def stop_all(self):
+        for process in self.cluster.brokers.values():
+            process.terminate()
+        for process in self.cluster.brokers.values():
+            process.wait()
+
+    def insist(self, *arguments):
+        def done():
+            try:
+                print(self.cluster.keel(*arguments), end="", flush=True)
+                return True
+            except subprocess.CalledProcessError:
+                time.sleep(1)
+                return False
+        if not rig.wait_until(done, 30):
+            self.complaints.append(f"keel {' '.join(arguments)} went on failing.")
+
+    def await_clean(self, after):
+        self.cluster.settle()
+        try:
+            self.cluster.keel("cluster", "status", "--wait", "90s")
+        except subprocess.CalledProcessError as failure:
+            self.complaints.append(f"The status did not get clean after {after}: {failure.stdout[-600:]}")
