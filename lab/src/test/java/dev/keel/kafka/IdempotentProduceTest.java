@@ -12,12 +12,14 @@ import dev.keel.common.TopicSettings;
 import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.scenario.disks.Backup;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SequenceRules;
 import dev.keel.runtime.access.Authenticator;
+import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -35,6 +37,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One idempotent Kafka producer's batches, on connections to a simulated cluster. */
 class IdempotentProduceTest {
@@ -176,6 +179,32 @@ class IdempotentProduceTest {
     cluster.runFor(Duration.ofSeconds(3));
 
     assertThat(refused).isCompletedWithValue(Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
+  }
+
+  /**
+   * It cannot send what the restore took back. Any answer but a retry lets it begin a new epoch.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedToFail(bug = 133, with = "the answer to a minute of retries", cases = 2)
+  void aProducerThatOutlivesARestoreGoesOn(boolean restored) {
+    cluster.createTopic(TOPIC);
+    assertThat(answer(connect(), 0, 0, "a")).isEqualTo(Errors.NONE);
+    Backup backup = Backup.of(cluster);
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(answer(connect(), 0, 1, "b")).isEqualTo(Errors.NONE);
+    if (restored) {
+      backup.restore();
+    }
+
+    Errors last;
+    int retries = 0;
+    do {
+      cluster.runFor(Duration.ofSeconds(5));
+      last = answer(connect(), 0, 2, "c");
+    } while (last.exception() instanceof RetriableException && ++retries < 12);
+
+    assertThat(retries).as("the answer to a minute of retries is %s", last).isLessThan(12);
   }
 
   private List<SimBroker> twoThatSpareTheVnode(List<Segment> ranges) {

@@ -21,5 +21,4 @@ public record DataContext(
     SegmentStore store,
     ConnectionPool peers,
     VnodeRouter router,
-    TrafficMetrics traffic,
-    long maxSegmentRecords) {}
+    TrafficMetrics traffic) {}

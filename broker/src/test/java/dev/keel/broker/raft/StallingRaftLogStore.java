@@ -1,7 +1,6 @@
 package dev.keel.broker.raft;
 
 import dev.keel.common.Bytes;
-import dev.keel.protocol.Invariant;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.RaftLogStore;
@@ -23,7 +22,6 @@ final class StallingRaftLogStore implements RaftLogStore {
   private final Queue<Runnable> flushed = new ArrayDeque<>();
   private Duration delay = Duration.ZERO;
   private boolean stuck;
-  private boolean broken;
 
   StallingRaftLogStore(RaftLogStore real, Loop loop) {
     this.real = real;
@@ -36,11 +34,6 @@ final class StallingRaftLogStore implements RaftLogStore {
 
   void stick() {
     stuck = true;
-  }
-
-  /** From now on each append breaks an invariant. */
-  void breakAppends() {
-    broken = true;
   }
 
   void free() {
@@ -88,7 +81,6 @@ final class StallingRaftLogStore implements RaftLogStore {
 
   @Override
   public void append(VnodeId group, Bytes record) {
-    Invariant.check(!broken, "appends are sound");
     write(() -> real.append(group, record));
   }
 

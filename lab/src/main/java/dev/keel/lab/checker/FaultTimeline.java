@@ -71,23 +71,14 @@ final class FaultTimeline {
     return faults.stream().filter(fault -> fault.call().overlaps(from, to));
   }
 
-  /** Whether some broker's timers may have been wrong at any time between two others. */
-  boolean hadWrongTimers(long from, long to) {
-    return faults(from, to)
-        .anyMatch(fault -> fault.harm() == FaultEffect.CLOCK && strikesBroker(fault));
+  boolean did(FaultEffect harm, long from, long to) {
+    return faults(from, to).anyMatch(fault -> fault.harm() == harm);
   }
 
-  /** A history that names no brokers leaves open what its victims are. */
-  private boolean strikesBroker(Fault fault) {
-    return brokers.isEmpty()
-        || fault.victims().isEmpty()
-        || fault.victims().stream().anyMatch(this::isBroker);
-  }
-
-  /** When a broker's clock first went wrong, or {@link Long#MAX_VALUE} if none did. */
+  /** When a clock first went wrong, or {@link Long#MAX_VALUE} if none did. */
   long firstWrongClockNanos() {
     return faults.stream()
-        .filter(fault -> fault.harm().isWrongClock() && strikesBroker(fault))
+        .filter(fault -> fault.harm() == FaultEffect.CLOCK)
         .mapToLong(fault -> fault.call().invoked())
         .min()
         .orElse(Long.MAX_VALUE);
@@ -95,7 +86,8 @@ final class FaultTimeline {
 
   /** Whether two brokers' clocks were wrong at once, which is a majority of some replicas. */
   boolean hadTwoWrongClocks(long from, long to) {
-    List<Fault> wrong = faults(from, to).filter(fault -> fault.harm().isWrongClock()).toList();
+    List<Fault> wrong =
+        faults(from, to).filter(fault -> fault.harm() == FaultEffect.CLOCK).toList();
     return wrong.stream()
         .anyMatch(
             one ->

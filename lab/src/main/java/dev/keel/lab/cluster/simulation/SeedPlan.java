@@ -32,8 +32,11 @@ record SeedPlan(
   private static final List<String> TOPICS = List.of("arrivals", "departures");
   private static final List<String> GROUPS = List.of("billing", "customs");
 
-  static SeedPlan draw(RandomChoices random, int minBrokers) {
-    int brokers = drawBrokers(random, minBrokers);
+  static SeedPlan draw(RandomChoices random) {
+    int brokers =
+        random.oneIn(50)
+            ? random.from(8, 30)
+            : random.oneIn(5) ? random.from(5, 7) : random.from(3, 5);
     TrafficMix mix = drawMix(random);
     return new SeedPlan(
         brokers,
@@ -44,15 +47,6 @@ record SeedPlan(
         drawSites(random, mix.groups().size()),
         NemesisProfile.draw(random),
         Duration.ofSeconds(random.from(14, 48)));
-  }
-
-  private static int drawBrokers(RandomChoices random, int least) {
-    if (least > Simulation.FEWEST_BROKERS) {
-      return random.scale(least, 2 * least);
-    }
-    return random.oneIn(50)
-        ? random.from(8, 30)
-        : random.oneIn(5) ? random.from(5, 7) : random.from(3, 5);
   }
 
   private static TrafficMix drawMix(RandomChoices random) {

@@ -21,38 +21,50 @@ final class SimDrains {
   private static final Duration RETRY_DELAY = Duration.ofMillis(300);
 
   private final FaultContext context;
-  private final SimRoster roster;
+  private final SimDiskFaults disks;
   private final SimNetworkFaults network;
   private final BrokerDrains drains;
   private final UnreachableTime unreachableTime;
   private Duration begunAt = Duration.ZERO;
-
+  private boolean underWay;
   private boolean ordered;
+  private boolean removing;
 
-  SimDrains(FaultContext context, SimRoster roster, SimNetworkFaults network) {
+  SimDrains(FaultContext context, SimDiskFaults disks, SimNetworkFaults network) {
     this.context = context;
-    this.roster = roster;
+    this.disks = disks;
     this.network = network;
     this.drains = context.cluster().admin().drains();
     this.unreachableTime = new UnreachableTime(context, network);
   }
 
-  void begin(SimBroker victim) {
+  boolean isUnderWay() {
+    return underWay;
+  }
 
+  /**
+   * The checker counts a partition's sides by the brokers that run, so the roster must be those.
+   */
+  boolean forbidsPartitions() {
+    return removing;
+  }
+
+  void begin(SimBroker victim) {
+    underWay = true;
     begunAt = context.world().now();
     String name = victim.toString();
     context.runLog().note("drain " + name);
-    roster.beginDrain(victim);
+    disks.addSuccessorIfNeeded(victim);
     if (context.random().oneIn(3)) {
       repeat(
-          () -> isDestroyed(victim) ? describeIfRefused(victim, drain(name)) : drain(name),
+          () -> drain(name),
           any -> true,
           any -> context.world().after(context.random().millis(10, 5_000), () -> cancel(victim)));
     } else {
       repeat(
           () -> describeIfRefused(victim, drain(name)),
           progress -> progress.state() == State.DRAINED || wasDroppedAsLost(victim, progress),
-          progress -> remove(victim));
+          progress -> removeOnceHealed(victim));
     }
   }
 
@@ -69,7 +81,7 @@ final class SimDrains {
           if (progress.state() == State.SERVING) {
             end(DrainEnd.CANCELLED);
           } else {
-            remove(victim);
+            removeOnceHealed(victim);
           }
         });
   }
@@ -79,7 +91,7 @@ final class SimDrains {
       SimBroker victim, CompletableFuture<DrainProgress> order) {
     return order.exceptionallyCompose(
         failure ->
-            (ordered && context.activeFaults().areOver()) || isDestroyed(victim)
+            ordered && context.activeFaults().areOver()
                 ? drains.describe(victim.toString())
                 : CompletableFuture.failedFuture(failure));
   }
@@ -92,29 +104,29 @@ final class SimDrains {
   private boolean wasDroppedAsLost(SimBroker victim, DrainProgress progress) {
     Duration half = SimBroker.LOST_AFTER.dividedBy(2);
     return progress.state() == State.ABSENT
-        && (isDestroyed(victim)
-            || (unreachableTime.of(victim).compareTo(half) >= 0
-                && unreachableTime.wasUnreachableSince(victim, begunAt.minus(half))));
+        && unreachableTime.of(victim).compareTo(half) >= 0
+        && unreachableTime.wasUnreachableSince(victim, begunAt.minus(half));
   }
 
-  private boolean isDestroyed(SimBroker victim) {
-    return !context.brokers().contains(victim);
+  private void removeOnceHealed(SimBroker victim) {
+    context.when(() -> !network.isPartitioned(), () -> remove(victim));
   }
 
   private void remove(SimBroker victim) {
-    network.noteRemoval(victim);
+    removing = true;
     String name = victim.toString();
     context.runLog().note("remove " + name);
     repeat(
         () -> drains.remove(name).exceptionallyCompose(offTheRoster -> drains.describe(name)),
         progress -> progress.state() == State.ABSENT,
-        any -> roster.retire(victim, () -> end(DrainEnd.REMOVED)));
+        any -> disks.retire(victim, () -> end(DrainEnd.REMOVED)));
   }
 
   private void end(DrainEnd how) {
     context.runLog().count("drains", how, 1);
-    roster.endDrain();
+    underWay = false;
     ordered = false;
+    removing = false;
   }
 
   private void repeat(
