@@ -171,7 +171,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | A null argument threw on the client's thread, which stopped the client for all its users. | Review of the client | `ClientTest.aNullIsThrownBackAtItsCallerAndHarmsNobodyElse` |
 | Each success in a healthy range reset the backoff of an unreachable one, so retries kept pace with the traffic. | Review of the client; counting frames | `ClientTest.trafficToOtherRangesDoesNotHurryTheRetriesOfOneThatCannotBeReached` |
 | A writer whose clock jumped a day ahead made its range forget every earlier producer, so a resent record could be stored twice. | Review | `ProducerTableTest.aProducerIsForgottenAfterADayOfSegmentsButNotByOneJumpOfAClock` |
-| A split of a range that had been merged away could halve its ancestors, meet the limit on ranges, and say `refused`. | Review | none |
+| A split of a range that had been merged away could halve its ancestors, meet the limit on ranges, and say `refused`. | Review | `ResentAdminCallsTest.aSplitThatAMergeOvertookHasNoEffectUntilItIsMadeAgain` |
 | A leader that knew of no broker as up threw when it placed a segment. | Review | none |
 | Beyond 50,000 producers a range forgot the longest silent without a word, and stored their resends again. | Known limit, then a story | `ManyProducersTest.aResendThatTheRangeCanNoLongerJudgeIsUnknownAndNotStoredAgain`, `aNameOutlastsAnyCrowdAndNewNamesWaitForOldOnesToAge` |
 | Of two changes to a topic's settings made at once, both succeeded and one was lost. | Review | `AlterTopicTest.changesMadeAtOnceAreAllKept` |
@@ -216,7 +216,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | With permits, a deletion right behind a group's last leave escaped the revocation, and an old stream went on being served. | Review | `PermitTest.norDoesOneWhoseDeletionCameOnTheHeelsOfTheLastLeave` |
 | With permits, a coordinator had one chance to notice a split. | Review | `PermitTest.aSplitIsNoticedThoughTheFirstWordOfItComesToNothing` |
 | With permits, members took up to 2 s to notice that their coordinator had handed over. | The test | `MassGroupFailoverTest` |
-| A broken invariant while a Raft entry was being stored was caught by MicroRaft, which ended that one replica and left the process running. | Removing a rule on purpose | none |
+| A broken invariant while a Raft entry was being stored was caught by MicroRaft, which ended that one replica and left the process running. | Removing a rule on purpose | `BrokenInvariantTest` |
 | A member's fetch of keys that were merged into a range with another member's hung for 8 s past its wait, and then blamed a broker that was answering. | `CursorPropertiesTest`, on one random history | `GroupsTest.aMergedRangeIsServedOnlyToTheMemberThatKeepsItAndOnlyForTheKeysThatItHas` |
 | With permits, a coordinator that was cut off during a revocation kept its callers for 4 s. | `simulate`, seed 10636 | `PermitTest.aCoordinatorThatIsCutOffWhileItRevokesSendsItsCallersOn` |
 | A broker whose tasks were slow took 6 s to find that it was in a minority, since it measured its grace in rounds. | `simulate`, seed 53552 | `MinorityDetectorTest.aSlowBrokerKnowsItInTimeToo` |

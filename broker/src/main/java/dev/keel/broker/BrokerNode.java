@@ -153,7 +153,7 @@ public final class BrokerNode {
                     proof,
                     metrics.traffic(),
                     authenticator,
-                    settings.metadata().heapBytes(),
+                    settings.metadata(),
                     new ControlRequestForwarder(dataLoop, controlLoop, control::get)::forward,
                     peer -> controlLoop.execute(() -> control.get().compareMapsWith(peer))));
   }

@@ -4,6 +4,7 @@ import dev.keel.broker.access.AccessEnforcer;
 import dev.keel.broker.access.EndSigner;
 import dev.keel.broker.delivery.Subscriptions;
 import dev.keel.broker.identity.DiskIdentity;
+import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.broker.limits.RequestWaits;
 import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.liveness.PeerWatcher;
@@ -105,7 +106,7 @@ final class DataPlane implements RpcHandler {
       MajorityProof proof,
       TrafficMetrics traffic,
       Authenticator authenticator,
-      long heapBytes,
+      MetadataSettings metadata,
       RpcHandler control,
       Consumer<DiskId> onOtherRing) {
     PeerDirectory directory = PeerDirectory.of(() -> view);
@@ -122,7 +123,15 @@ final class DataPlane implements RpcHandler {
     this.router = new VnodeRouter(loop, leaders, new RetryBudget(loop));
     router.onOtherRing((broker, request) -> onOtherRing.accept(broker));
     DataContext context =
-        new DataContext(loop, identity.disk(), identity.boot(), store, peers, router, traffic);
+        new DataContext(
+            loop,
+            identity.disk(),
+            identity.boot(),
+            store,
+            peers,
+            router,
+            traffic,
+            metadata.maxSegmentRecords());
     this.writers = new SegmentWriters(context);
     this.replicaHandler = new ReplicaRequestHandler(context, writers, identity.recentBoots());
     this.auditor = new CopyAuditor(context, writers);
@@ -135,7 +144,11 @@ final class DataPlane implements RpcHandler {
             : null;
     this.server =
         new RpcServer(
-            loop, identity.disk(), watermarks, enforcer == null ? this : enforcer, heapBytes);
+            loop,
+            identity.disk(),
+            watermarks,
+            enforcer == null ? this : enforcer,
+            metadata.heapBytes());
     this.watcher = new PeerWatcher(identity.disk(), peers);
   }
 

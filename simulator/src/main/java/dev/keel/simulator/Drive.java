@@ -109,6 +109,10 @@ public final class Drive {
     disk.refuseWrites(share);
   }
 
+  public long writesFailedForSpace() {
+    return disk.writesFailedForSpace();
+  }
+
   public void removeLimit() {
     disk.limitTo(SimulatedDisk.UNLIMITED_BYTES);
   }

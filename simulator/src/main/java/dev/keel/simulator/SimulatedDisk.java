@@ -32,6 +32,7 @@ final class SimulatedDisk implements Disk {
   private SortedMap<String, Inode> current = new TreeMap<>();
   private long capacityBytes = UNLIMITED_BYTES;
   private double refusedWriteShare;
+  private long writesFailedForSpace;
 
   SimulatedDisk(Device device, RandomGenerator random) {
     this.random = random;
@@ -100,6 +101,10 @@ final class SimulatedDisk implements Disk {
 
   void refuseWrites(double share) {
     refusedWriteShare = share;
+  }
+
+  long writesFailedForSpace() {
+    return writesFailedForSpace;
   }
 
   void limitTo(long bytes) {
@@ -190,6 +195,7 @@ final class SimulatedDisk implements Disk {
       if (excess > 0) {
         int fitting = (int) Math.max(0, from.remaining() - excess);
         inode().write(offset, from.slice(from.position(), fitting));
+        writesFailedForSpace++;
         throw new DiskFullException("Cannot write: No space left on device");
       }
       inode().write(offset, from);

@@ -21,4 +21,5 @@ public record DataContext(
     SegmentStore store,
     ConnectionPool peers,
     VnodeRouter router,
-    TrafficMetrics traffic) {}
+    TrafficMetrics traffic,
+    long maxSegmentRecords) {}

@@ -116,7 +116,7 @@ final class SegmentWriter implements SegmentTail {
       done.fail(NOT_WRITER);
       return;
     }
-    if (end + request.sequences().length > segment.positionLimit()) {
+    if (end - segment.start() + request.sequences().length > context.maxSegmentRecords()) {
       abandon(); // Its roll is long overdue.
       done.fail(NOT_WRITER);
       return;
@@ -313,7 +313,7 @@ final class SegmentWriter implements SegmentTail {
   private void rollIfDue() {
     boolean due =
         bytes >= settings.rollAtBytes()
-            || end - segment.start() >= Segment.MAX_RECORDS / 2
+            || end - segment.start() >= context.maxSegmentRecords() / 2
             || (bytes > 0 && lastTimestampMillis - firstTimestampMillis >= settings.rollAtMillis())
             || deduplicator.needsRoll(context.loop().wallMillis());
     if (due && !rollRequested) {

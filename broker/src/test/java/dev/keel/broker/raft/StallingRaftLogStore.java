@@ -1,6 +1,7 @@
 package dev.keel.broker.raft;
 
 import dev.keel.common.Bytes;
+import dev.keel.protocol.Invariant;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.RaftLogStore;
@@ -22,6 +23,7 @@ final class StallingRaftLogStore implements RaftLogStore {
   private final Queue<Runnable> flushed = new ArrayDeque<>();
   private Duration delay = Duration.ZERO;
   private boolean stuck;
+  private boolean broken;
 
   StallingRaftLogStore(RaftLogStore real, Loop loop) {
     this.real = real;
@@ -34,6 +36,11 @@ final class StallingRaftLogStore implements RaftLogStore {
 
   void stick() {
     stuck = true;
+  }
+
+  /** From now on each append breaks an invariant. */
+  void breakAppends() {
+    broken = true;
   }
 
   void free() {
@@ -81,6 +88,7 @@ final class StallingRaftLogStore implements RaftLogStore {
 
   @Override
   public void append(VnodeId group, Bytes record) {
+    Invariant.check(!broken, "appends are sound");
     write(() -> real.append(group, record));
   }
 

@@ -11,10 +11,16 @@ public enum FaultEffect {
   CUT_OFF,
   /** A disk that is wiped, rolled back, rotten or full, until the repair is complete. */
   DISK,
-  /** A clock that jumps, drifts or stands still. */
+  /** A clock that drifts or stands still, so that timers are wrong too. */
   CLOCK,
+  /** A jump of the time of day, which leaves timers alone. */
+  TIME_OF_DAY,
   /** Anything else that slows or loses messages or work, such as a cut in one direction. */
   HINDERED;
+
+  boolean isWrongClock() {
+    return this == CLOCK || this == TIME_OF_DAY;
+  }
 
   /** Whether the victim is simply gone, as far as the others can tell. */
   boolean isLoss() {

@@ -71,14 +71,23 @@ final class FaultTimeline {
     return faults.stream().filter(fault -> fault.call().overlaps(from, to));
   }
 
-  boolean did(FaultEffect harm, long from, long to) {
-    return faults(from, to).anyMatch(fault -> fault.harm() == harm);
+  /** Whether some broker's timers may have been wrong at any time between two others. */
+  boolean hadWrongTimers(long from, long to) {
+    return faults(from, to)
+        .anyMatch(fault -> fault.harm() == FaultEffect.CLOCK && strikesBroker(fault));
   }
 
-  /** When a clock first went wrong, or {@link Long#MAX_VALUE} if none did. */
+  /** A history that names no brokers leaves open what its victims are. */
+  private boolean strikesBroker(Fault fault) {
+    return brokers.isEmpty()
+        || fault.victims().isEmpty()
+        || fault.victims().stream().anyMatch(this::isBroker);
+  }
+
+  /** When a broker's clock first went wrong, or {@link Long#MAX_VALUE} if none did. */
   long firstWrongClockNanos() {
     return faults.stream()
-        .filter(fault -> fault.harm() == FaultEffect.CLOCK)
+        .filter(fault -> fault.harm().isWrongClock() && strikesBroker(fault))
         .mapToLong(fault -> fault.call().invoked())
         .min()
         .orElse(Long.MAX_VALUE);
@@ -86,8 +95,7 @@ final class FaultTimeline {
 
   /** Whether two brokers' clocks were wrong at once, which is a majority of some replicas. */
   boolean hadTwoWrongClocks(long from, long to) {
-    List<Fault> wrong =
-        faults(from, to).filter(fault -> fault.harm() == FaultEffect.CLOCK).toList();
+    List<Fault> wrong = faults(from, to).filter(fault -> fault.harm().isWrongClock()).toList();
     return wrong.stream()
         .anyMatch(
             one ->

@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 /**
  * The times in which progress is promised: those in which nothing is wrong with the cluster but
  * that one broker, at most, is gone. Clients cannot see placement, so with two gone, any replica
- * set might lack its majority.
+ * set might lack its majority. Any other trouble of one broker, such as a full disk or a wrong
+ * clock, may hold a call up only for the time of a recovery.
  */
 final class LivenessWindows {
   /**
@@ -38,11 +39,17 @@ final class LivenessWindows {
   private static final int BEYOND_PROMISE = Integer.MAX_VALUE;
 
   private final NavigableMap<Long, Window> windows = new TreeMap<>();
+
+  /** The starts and ends of the times in which one broker alone is troubled, but not gone. */
+  private final NavigableMap<Long, Long> troubled = new TreeMap<>();
+
   private final Set<String> brokers;
+  private final Duration recovery;
 
   LivenessWindows(
       long serving, List<Fault> faults, Set<String> brokers, LivenessDeadlines deadlines) {
     this.brokers = brokers;
+    this.recovery = deadlines.recovery();
     List<Fault> ofCluster = faults.stream().filter(this::strikesCluster).toList();
     NavigableSet<Long> edges = new TreeSet<>(List.of(serving, RecordOutcome.NEVER));
     ofCluster.forEach(f -> edges.addAll(List.of(f.call().invoked(), f.call().returned() + 1)));
@@ -63,6 +70,8 @@ final class LivenessWindows {
         windows.put(
             from,
             new Window(from, requireNonNull(edges.higher(from)), grace, recovered, lost == 1));
+      } else if (strikeOneBroker(from, ofCluster)) {
+        troubled.put(from, requireNonNull(edges.higher(from)));
       }
       lastEdge = from;
       before = lost;
@@ -72,8 +81,17 @@ final class LivenessWindows {
   /** Whether a wait went on for longer than it may, within one period. */
   boolean isOverdue(long since, long until, Duration allowed) {
     return since + allowed.toNanos() < until
-        && during(since, until)
-            .anyMatch(window -> window.due(since, allowed) < Math.min(until, window.to()));
+        && (during(since, until)
+                .anyMatch(window -> window.due(since, allowed) < Math.min(until, window.to()))
+            || outlastsTrouble(since, until));
+  }
+
+  private boolean outlastsTrouble(long since, long until) {
+    return troubled.headMap(until).entrySet().stream()
+        .anyMatch(
+            time ->
+                Math.max(since, time.getKey()) + recovery.toNanos()
+                    < Math.min(until, time.getValue()));
   }
 
   /**
@@ -129,6 +147,17 @@ final class LivenessWindows {
 
   private boolean strikesCluster(Fault fault) {
     return fault.victims().isEmpty() || fault.victims().stream().anyMatch(brokers::contains);
+  }
+
+  private boolean strikeOneBroker(long time, List<Fault> faults) {
+    return faults.stream()
+            .filter(fault -> fault.call().overlaps(time, time))
+            .flatMap(
+                fault -> fault.victims().isEmpty() ? brokers.stream() : fault.victims().stream())
+            .filter(brokers::contains)
+            .distinct()
+            .count()
+        == 1;
   }
 
   private int lostAt(long time, List<Fault> faults) {

@@ -102,7 +102,7 @@ record MemberPromises(
         previous = ask;
       }
     }
-    return faultTimeline.did(FaultEffect.CLOCK, join.call().invoked() - TIMEOUT, safe)
+    return faultTimeline.hadWrongTimers(join.call().invoked() - TIMEOUT, safe)
             || mayLoseATopic(join, safe)
         ? Long.MIN_VALUE
         : safe;

@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The smaller side of a partition refuses produces, commits and assignments. */
 final class MinorityPromises {
@@ -125,8 +126,9 @@ final class MinorityPromises {
   }
 
   /**
-   * A broker that was lost already may have been struck from the roster, and so is not counted
-   * against a side. One whose clock is wrong cannot tell how long it has been.
+   * A broker that has lost its disk, or was away for seconds, may have been struck from the roster,
+   * and so is not counted against a side. One whose clock is wrong cannot tell how long it has
+   * been.
    */
   private Side sideOf(Partition partition, int number) {
     CallRecord cut = partition.call();
@@ -151,9 +153,20 @@ final class MinorityPromises {
   }
 
   private boolean wasLost(String broker, CallRecord cut) {
-    long lately = cut.invoked() - faultTimeline.deadlines().settling().toNanos();
+    long settling = faultTimeline.deadlines().settling().toNanos();
+    long lately = cut.invoked() - settling;
+    long absence =
+        faultsOf(broker, Long.MIN_VALUE, cut.invoked())
+            .mapToLong(
+                fault -> Math.min(fault.call().returned(), cut.invoked()) - fault.call().invoked())
+            .sum();
+    return faultsOf(broker, lately, lately)
+        .anyMatch(fault -> fault.harm() == FaultEffect.DISK || absence >= settling);
+  }
+
+  private Stream<Operation.Fault> faultsOf(String broker, long from, long to) {
     return faultTimeline
-        .faults(lately, lately)
-        .anyMatch(fault -> fault.harm() != FaultEffect.CLOCK && fault.victims().contains(broker));
+        .faults(from, to)
+        .filter(fault -> !fault.harm().isWrongClock() && fault.victims().contains(broker));
   }
 }

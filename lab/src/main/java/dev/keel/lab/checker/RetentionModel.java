@@ -20,6 +20,7 @@ final class RetentionModel {
   private final ObservedLogs logs;
   private final FaultTimeline faultTimeline;
   private final Map<String, List<Retain>> limits;
+  private final List<Retain> liftings;
   private final Deletions deletions;
   private final Map<String, Long> keptBytes = new HashMap<>();
   private final long audited;
@@ -32,6 +33,11 @@ final class RetentionModel {
             .tried(Retain.class)
             .filter(retain -> retain.millis() > 0 || retain.bytes() > 0)
             .collect(Collectors.groupingBy(Retain::topic));
+    this.liftings =
+        history
+            .ok(Retain.class)
+            .filter(retain -> retain.millis() == 0 && retain.bytes() == 0)
+            .toList();
     this.audited =
         history.all(Audit.class).mapToLong(audit -> audit.call().returned()).max().orElse(0);
     this.deletions = history.topicDeletions();
@@ -67,10 +73,25 @@ final class RetentionModel {
   }
 
   boolean mayHaveExpired(SentRecord record, long time) {
-    return record.offeredNanos() <= time
-        && limits.getOrDefault(record.event().key().topic(), List.of()).stream()
-            .filter(limit -> limit.call().invoked() <= time)
-            .anyMatch(limit -> isOldEnough(record, limit, time) || mayBeFull(limit));
+    return limits.getOrDefault(record.event().key().topic(), List.of()).stream()
+        .filter(limit -> limit.call().invoked() <= time)
+        .anyMatch(limit -> mayHaveTaken(record, limit, Math.min(time, liftedAt(limit))));
+  }
+
+  private boolean mayHaveTaken(SentRecord record, Retain limit, long time) {
+    return record.offeredNanos() <= time && (isOldEnough(record, limit, time) || mayBeFull(limit));
+  }
+
+  /** Nothing is deleted once a call that switches retention off has been answered. */
+  private long liftedAt(Retain limit) {
+    return liftings.stream()
+        .filter(
+            lifting ->
+                lifting.topic().equals(limit.topic())
+                    && limit.call().returned() < lifting.call().invoked())
+        .mapToLong(lifting -> lifting.call().returned())
+        .min()
+        .orElse(RecordOutcome.NEVER);
   }
 
   private void excuseOldest(ObservedLog log) {

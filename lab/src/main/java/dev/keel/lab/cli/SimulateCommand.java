@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keel.lab.checker.file.HistoryFile;
 import dev.keel.lab.cluster.simulation.SeedReplay;
 import dev.keel.lab.cluster.simulation.SeedRunner;
+import dev.keel.lab.cluster.simulation.Simulation;
 import dev.keel.lab.cluster.simulation.SimulationReport;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -32,6 +33,12 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--runs", paramLabel = "K", description = "How many seeds, in a row. Default: 1.")
   long runs = 1;
 
+  @Option(
+      names = "--min-brokers",
+      paramLabel = "B",
+      description = "Give every cluster from B to twice B brokers. Default: 3 to 30, mostly few.")
+  int minBrokers = Simulation.FEWEST_BROKERS;
+
   @Option(names = "--threads", paramLabel = "T", description = "Default: one for each core.")
   int threads = Runtime.getRuntime().availableProcessors();
 
@@ -54,11 +61,15 @@ final class SimulateCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "Give at least one run and one thread, and only one run for a timeline or a history.");
     }
+    if (minBrokers < Simulation.FEWEST_BROKERS) {
+      throw new IllegalArgumentException("A cluster has three brokers or more.");
+    }
     setUpLogs(replays);
     SimulationReport report =
         replays
             ? replay()
-            : new SeedRunner(LongStream.range(seed, seed + runs), this::tell).run(threads);
+            : new SeedRunner(LongStream.range(seed, seed + runs), minBrokers, this::tell)
+                .run(threads);
     System.out.println(json ? toJson(report) : toText(report));
     return report.breaches().isEmpty() ? 0 : 1;
   }
@@ -67,7 +78,9 @@ final class SimulateCommand implements Callable<Integer> {
     PrintStream stderr = System.err;
     SeedReplay replay =
         new SeedReplay(
-            seed, timeline || frames ? stderr : new PrintStream(OutputStream.nullOutputStream()));
+            seed,
+            minBrokers,
+            timeline || frames ? stderr : new PrintStream(OutputStream.nullOutputStream()));
     System.setErr(replay.logs());
     if (frames) {
       replay.showFrames();

@@ -97,10 +97,12 @@ class MemberPromisesTest {
     assertThat(story.broken("")).isEmpty();
   }
 
-  @Test
-  void aWrongClockMayPutAMemberOutEarly() {
-    story.during(FaultEffect.CLOCK, "b1", this::deny);
-    assertThat(story.broken("")).isEmpty();
+  @ParameterizedTest
+  @CsvSource({"CLOCK, b1, false", "TIME_OF_DAY, b1, true", "CLOCK, other, true"})
+  void onlyABrokersWrongTimersMayPutAMemberOutEarly(
+      FaultEffect harm, String victim, boolean wrong) {
+    story.during(harm, victim, this::deny);
+    assertThat(story.broken("")).isEqualTo(wrong ? List.of(Promise.NO_WRONG_ANSWERS) : List.of());
   }
 
   @ParameterizedTest

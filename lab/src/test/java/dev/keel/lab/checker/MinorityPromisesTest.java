@@ -108,6 +108,14 @@ class MinorityPromisesTest {
     assertThat(story.broken("a1")).isEmpty();
   }
 
+  @Test
+  void aBrokerThatWasAwayForAMomentIsStillCounted() {
+    story.during(FaultEffect.DOWN, "b5", () -> story.pass(1));
+    story.pass(4.5);
+    cut(TWO_OF_FIVE, () -> produceAfter(6));
+    assertThat(story.broken("a1")).containsExactly(Promise.MINORITY_REFUSES);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"PAUSED", "HINDERED"})
   void aBrokerThatStallsIsGivenNoLonger(FaultEffect harm) {

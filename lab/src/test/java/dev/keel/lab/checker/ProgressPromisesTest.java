@@ -34,7 +34,11 @@ class ProgressPromisesTest {
     "CUT_OFF,  b1,    2.1, true",
     "DOWN,     other, 2.1, true",
     "DOWN,     b1 b2, 60,  false",
-    "HINDERED, b1,    60,  false",
+    "HINDERED, b1,    14.9, false",
+    "HINDERED, b1,    15.1, true",
+    "DISK,     b1,    15.1, true",
+    "CLOCK,    b1,    15.1, true",
+    "HINDERED, b1 b2, 60,  false",
     "PAUSED,   feed,  60,  false"
   })
   void findsASlowProduceOnlyWhereSpeedIsPromised(

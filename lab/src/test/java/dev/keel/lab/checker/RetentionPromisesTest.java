@@ -32,6 +32,16 @@ class RetentionPromisesTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"10.1, false", "9.9, true"})
+  void findsARecordGoneThatWasStillYoungWhenRetentionWasSwitchedOff(double seconds, boolean lost) {
+    story.publish("a1 a2");
+    story.pass(seconds);
+    story.add(new Retain(story.ok("operator"), HistoryBuilder.TOPIC, 0, 0));
+    story.pass(60);
+    assertThat(story.broken("a2")).isEqualTo(lost ? List.of(Promise.NO_LOSS) : List.of());
+  }
+
+  @ParameterizedTest
   @CsvSource({"a2#4096:0, false", "a2#3000:0, true"})
   void findsLessKeptThanALimitOnSizeAsks(String kept, boolean lost) {
     HistoryBuilder sized = new HistoryBuilder();

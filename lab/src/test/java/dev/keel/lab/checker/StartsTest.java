@@ -128,6 +128,15 @@ class StartsTest {
   }
 
   @Test
+  void norDoesAClientsWrongClock() {
+    story.serve("b1 b2 b3");
+    story.during(FaultEffect.TIME_OF_DAY, "other", () -> publish("a9000 a2 a3000"));
+    story.read("reader", new ReadStart.Time(20_000), "a3000");
+
+    assertBroken("a9000 a2 a3000", Promise.NO_GAPS);
+  }
+
+  @Test
   void aLaterTimestampFromThePastDoesNotExcusePassingARightOne() {
     publish("a9000");
     story.during(FaultEffect.CLOCK, "b1", () -> publish("a2 a3000"));

@@ -126,6 +126,11 @@ public final class SimBroker {
     reconfigure(settings.metadata().withHeapBytes(bytes), settings.featureLevels());
   }
 
+  /** From its next start, it writes no more than so many records to a segment. */
+  public void setMaxSegmentRecords(long records) {
+    reconfigure(settings.metadata().withMaxSegmentRecords(records), settings.featureLevels());
+  }
+
   private void reconfigure(MetadataSettings metadata, VersionRange featureLevels) {
     settings =
         new BrokerSettings(

@@ -247,7 +247,12 @@ public final class SimCluster {
 
   /** Asks again and again, until the answer passes a test. */
   public <T> T awaitAnswer(Supplier<CompletableFuture<T>> question, Predicate<T> test) {
-    Duration deadline = world.now().plusMinutes(5);
+    return awaitAnswer(question, test, Duration.ofMinutes(5));
+  }
+
+  private <T> T awaitAnswer(
+      Supplier<CompletableFuture<T>> question, Predicate<T> test, Duration limit) {
+    Duration deadline = world.now().plus(limit);
     while (true) {
       CompletableFuture<T> answer = question.get();
       runUntil(answer::isDone);
@@ -263,6 +268,10 @@ public final class SimCluster {
 
   public ClusterStatus awaitStatus(Predicate<ClusterStatus> test) {
     return awaitAnswer(admin()::clusterStatus, test);
+  }
+
+  public ClusterStatus awaitStatus(Predicate<ClusterStatus> test, Duration limit) {
+    return awaitAnswer(admin()::clusterStatus, test, limit);
   }
 
   public TopicDescription createTopic(String topic) {

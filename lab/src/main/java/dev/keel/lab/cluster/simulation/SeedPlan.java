@@ -32,11 +32,8 @@ record SeedPlan(
   private static final List<String> TOPICS = List.of("arrivals", "departures");
   private static final List<String> GROUPS = List.of("billing", "customs");
 
-  static SeedPlan draw(RandomChoices random) {
-    int brokers =
-        random.oneIn(50)
-            ? random.from(8, 30)
-            : random.oneIn(5) ? random.from(5, 7) : random.from(3, 5);
+  static SeedPlan draw(RandomChoices random, int minBrokers) {
+    int brokers = drawBrokers(random, minBrokers);
     TrafficMix mix = drawMix(random);
     return new SeedPlan(
         brokers,
@@ -47,6 +44,15 @@ record SeedPlan(
         drawSites(random, mix.groups().size()),
         NemesisProfile.draw(random),
         Duration.ofSeconds(random.from(14, 48)));
+  }
+
+  private static int drawBrokers(RandomChoices random, int least) {
+    if (least > Simulation.FEWEST_BROKERS) {
+      return random.scale(least, 2 * least);
+    }
+    return random.oneIn(50)
+        ? random.from(8, 30)
+        : random.oneIn(5) ? random.from(5, 7) : random.from(3, 5);
   }
 
   private static TrafficMix drawMix(RandomChoices random) {

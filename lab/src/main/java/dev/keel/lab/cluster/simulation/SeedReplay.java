@@ -24,9 +24,9 @@ public final class SeedReplay {
   private final Simulation simulation;
   private final Map<List<Long>, Request<?>> asked = new HashMap<>();
 
-  public SeedReplay(long seed, PrintStream out) {
+  public SeedReplay(long seed, int minBrokers, PrintStream out) {
     this.out = out;
-    this.simulation = new Simulation(seed, this::tell);
+    this.simulation = new Simulation(seed, minBrokers, this::tell);
   }
 
   public Simulation simulation() {

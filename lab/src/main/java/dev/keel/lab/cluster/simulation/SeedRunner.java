@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 /** Runs the simulations of many seeds on several threads, and sums their reports. */
 public final class SeedRunner {
   private final PrimitiveIterator.OfLong seeds;
+  private final int minBrokers;
   private final BiConsumer<SimulationReport, SimulationReport> progress;
   private SimulationReport total = SimulationReport.NONE;
 
@@ -19,8 +20,10 @@ public final class SeedRunner {
    * {@code progress} hears of each run as it ends, and of the total so far, on one thread at a
    * time.
    */
-  public SeedRunner(LongStream seeds, BiConsumer<SimulationReport, SimulationReport> progress) {
+  public SeedRunner(
+      LongStream seeds, int minBrokers, BiConsumer<SimulationReport, SimulationReport> progress) {
     this.seeds = seeds.iterator();
+    this.minBrokers = minBrokers;
     this.progress = progress;
   }
 
@@ -36,7 +39,7 @@ public final class SeedRunner {
 
   private void work() {
     for (OptionalLong seed = next(); seed.isPresent(); seed = next()) {
-      add(new Simulation(seed.getAsLong(), line -> {}).run());
+      add(new Simulation(seed.getAsLong(), minBrokers, line -> {}).run());
     }
   }
 

@@ -7,7 +7,9 @@ import dev.keel.lab.checker.recording.HistoryRecorder;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.simulation.faults.ClientHosts;
+import dev.keel.lab.cluster.simulation.faults.FaultCase;
 import dev.keel.lab.cluster.simulation.faults.RandomAccessTokens;
+import dev.keel.lab.cluster.simulation.faults.RandomTopicChanges;
 import dev.keel.lab.cluster.simulation.faults.RandomVnodeSplits;
 import dev.keel.lab.cluster.simulation.faults.RunLog;
 import dev.keel.lab.cluster.simulation.faults.SimNemesis;
@@ -25,22 +27,28 @@ import java.util.function.Consumer;
 
 /** One seed's run: traffic under faults, then healing, then the checks of safety and progress. */
 public final class Simulation {
+  /** As {@code minBrokers}, it leaves the size to the seed. */
+  public static final int FEWEST_BROKERS = 3;
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(40);
   private static final int SEEDS_PER_FULL_CLUSTER_CHECK = 50;
   private static final int SEEDS_PER_RUN_WITH_ACCESS_TOKENS = 7;
 
   private final long seed;
+  private final int minBrokers;
   private final SeedPlan scenario;
   private final World world;
   private final HistoryRecorder recorder;
   private final RunLog runLog;
 
   /** {@code timeline} is told of each fault and each phase, as it comes. */
-  public Simulation(long seed, Consumer<String> timeline) {
+  public Simulation(long seed, int minBrokers, Consumer<String> timeline) {
     this.seed = seed;
+    this.minBrokers = minBrokers;
     this.world = new World(seed);
-    this.scenario = SeedPlan.draw(new RandomChoices(world.random()));
+    this.scenario = SeedPlan.draw(new RandomChoices(world.random()), minBrokers);
     this.recorder = new HistoryRecorder(() -> world.now().toNanos());
     this.runLog = new RunLog(timeline);
   }
@@ -66,16 +74,19 @@ public final class Simulation {
               found ->
                   breaches.add(
                       new SimulationReport.Breach(
-                          seed, found.promise() + ": " + found.evidence(), null)));
+                          seed, minBrokers, found.promise() + ": " + found.evidence(), null)));
       if (seed % SEEDS_PER_FULL_CLUSTER_CHECK == 0) {
         runLog.note("filling every disk");
+        runLog.count(FaultCase.EVERY_DISK_FILLED);
         new FullClusterCheck(cluster).run();
       } else {
         new ZoneLoss(cluster, runLog).play();
+        checkNoTailIsListed(cluster);
         new MajorityLoss(cluster, runLog).play();
       }
     } catch (RuntimeException | AssertionError e) {
-      breaches.add(new SimulationReport.Breach(seed, String.valueOf(e.getMessage()), e));
+      breaches.add(
+          new SimulationReport.Breach(seed, minBrokers, String.valueOf(e.getMessage()), e));
     }
     return new SimulationReport(1, world.now(), world.traceHash(), breaches, runLog.counts());
   }
@@ -98,6 +109,7 @@ public final class Simulation {
     ClientHosts clientHosts = new ClientHosts(cluster, recorder, scenario.mix());
     Traffic traffic = clientHosts.traffic();
     await("the topics exist", traffic.createTopics());
+    var topicChanges = new RandomTopicChanges(cluster, scenario.nemesisProfile(), runLog);
     recorder.faults().serving(cluster.brokers().stream().map(SimBroker::toString).toList());
 
     traffic.begin();
@@ -113,15 +125,18 @@ public final class Simulation {
             vnodeSplits);
     nemesis.begin();
     vnodeSplits.begin();
+    topicChanges.begin();
     var accessTokens = new RandomAccessTokens(cluster, runLog);
     accessTokens.begin();
     world.runFor(scenario.faultPhase());
 
     BooleanSupplier faultsHavePassed = nemesis.endFaults();
     BooleanSupplier tokenChangesAreAnswered = accessTokens.end();
+    BooleanSupplier topicChangesAreAnswered = topicChanges.end();
     await("the vnode splits are answered", vnodeSplits.end());
     await("the operator is done", traffic.calm());
     await("the faults have passed", faultsHavePassed);
+    await("the changes of a topic are answered", topicChangesAreAnswered);
     await("the changes of access tokens are answered", tokenChangesAreAnswered);
     await(
         "every produce is answered",
@@ -137,18 +152,33 @@ public final class Simulation {
     SnapshotCase.count(cluster.brokers().getFirst(), runLog);
     traffic.handlerCases().forEach((reached, times) -> runLog.count("handlers", reached, times));
     accessTokens.check();
+    checkCopies(cluster);
+    cluster.brokers().forEach(this::countStorageCases);
+
+    new LastPowerCut(cluster, recorder, runLog).play(traffic.topics(), scenario.mix().groups());
+    awaitRepairs(cluster);
+    nemesis.onHealed();
+    topicChanges.check();
+    accessTokens.check();
+    checkCopies(cluster);
+    return cluster;
+  }
+
+  private void countStorageCases(SimBroker broker) {
+    StorageCase.count(broker, scenario.hardwareProfile(), runLog);
+    runLog.count(FaultCase.WRITE_FAILED_FOR_SPACE, broker.machine().drive().writesFailedForSpace());
+  }
+
+  private void checkCopies(SimCluster cluster) {
     checkNoTailIsListed(cluster);
     runLog.note("comparing the copies");
     scenario.mix().topics().keySet().forEach(new ReplicaComparison(cluster, runLog)::inspect);
-    cluster
-        .brokers()
-        .forEach(broker -> StorageCase.count(broker, scenario.hardwareProfile(), runLog));
-    return cluster;
   }
 
   private void awaitRepairs(SimCluster cluster) {
     runLog.note("waiting until every replica is whole");
-    cluster.awaitStatus(status -> status.isServing() && status.underReplicated() == 0);
+    cluster.awaitStatus(
+        status -> status.isServing() && status.underReplicated() == 0, REPAIR_TIMEOUT);
   }
 
   /** No acknowledged record has been sealed out, so any tail that is listed is a false alarm. */

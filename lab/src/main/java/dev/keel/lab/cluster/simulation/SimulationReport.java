@@ -25,9 +25,10 @@ public record SimulationReport(
       new SimulationReport(0, Duration.ZERO, 0, List.of(), Collections.emptySortedMap());
 
   /** A broken promise; or a crash or a wait without end, with what was thrown. */
-  public record Breach(long seed, String evidence, @Nullable Throwable thrown) {
+  public record Breach(long seed, int minBrokers, String evidence, @Nullable Throwable thrown) {
     public String replayCommand() {
-      return "bin/keel-lab simulate --seed " + seed + " --timeline";
+      String size = minBrokers == Simulation.FEWEST_BROKERS ? "" : " --min-brokers " + minBrokers;
+      return "bin/keel-lab simulate --seed " + seed + size + " --timeline";
     }
 
     @Override

@@ -48,6 +48,7 @@ record ConsumerProfile(TrafficContext context, RandomChoices random) {
   }
 
   Duration slowBatchTime() {
+    context.reach(HandlerCase.SLOW_BATCH);
     return random.millis(15_000, 20_000);
   }
 

@@ -112,6 +112,11 @@ public final class Traffic {
     return last;
   }
 
+  /** The topics that the audit reads. */
+  public List<String> topics() {
+    return List.copyOf(context.inUse);
+  }
+
   public Map<HandlerCase, Long> handlerCases() {
     return context.handlerCases;
   }

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.lab.checker.CoverageCase;
 import dev.keel.lab.cluster.simulation.faults.DrainEnd;
+import dev.keel.lab.cluster.simulation.faults.FaultCase;
 import dev.keel.lab.cluster.simulation.faults.FaultTrigger;
 import dev.keel.lab.cluster.simulation.faults.RandomAccessTokens;
+import dev.keel.lab.cluster.simulation.faults.RandomTopicChanges;
 import dev.keel.lab.cluster.simulation.faults.RandomVnodeSplits;
 import dev.keel.lab.cluster.simulation.faults.RunLog;
 import dev.keel.lab.cluster.simulation.faults.SimFaults;
@@ -20,7 +22,7 @@ class SimulationTest {
   private static final int SEEDS = 334;
 
   private static SimulationReport run(LongStream seeds) {
-    return new SeedRunner(seeds, (one, total) -> {})
+    return new SeedRunner(seeds, Simulation.FEWEST_BROKERS, (one, total) -> {})
         .run(Runtime.getRuntime().availableProcessors());
   }
 
@@ -31,6 +33,9 @@ class SimulationTest {
     assertThat(report.breaches()).isEmpty();
     assertThat(report.counts())
         .containsKeys(names("faults", SimFaults.KINDS.toArray(FaultKind[]::new)))
+        .containsKeys(names("fault_cases", FaultCase.values()))
+        .containsKeys(names("topic_changes", RandomTopicChanges.Told.values()))
+        .containsKeys(names("majority_losses", MajorityLoss.Victim.values()))
         .containsKeys(names("drains", DrainEnd.values()))
         .containsKeys(names("remedies", MajorityLoss.Remedy.values()))
         .containsKeys(names("zone_losses", ZoneLoss.During.values()))
@@ -45,6 +50,7 @@ class SimulationTest {
                 "reached",
                 CoverageCase.UNKNOWN_PRODUCE_STORED,
                 CoverageCase.UNKNOWN_PRODUCE_DROPPED,
+                CoverageCase.RESENT_PRODUCE,
                 CoverageCase.UNKNOWN_COMMIT,
                 CoverageCase.STALE_TERM_REFUSED,
                 CoverageCase.STALE_GENERATION_REFUSED,

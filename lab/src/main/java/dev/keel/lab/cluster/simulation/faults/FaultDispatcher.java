@@ -20,6 +20,7 @@ final class FaultDispatcher {
   private final DiskDamageLimit diskDamageLimit;
   private final SimDiskFaults disks;
   private final CompoundFaults compoundFaults;
+  private final SimRoster roster;
   private final SimDrains drains;
 
   FaultDispatcher(FaultContext context, QuietPeriod quietPeriod, DiskDamageLimit diskDamageLimit) {
@@ -31,7 +32,8 @@ final class FaultDispatcher {
     this.quietPeriod = quietPeriod;
     this.diskDamageLimit = diskDamageLimit;
     this.disks = new SimDiskFaults(context, simCrashFaults, quietPeriod, diskDamageLimit);
-    this.drains = new SimDrains(context, disks, network);
+    this.roster = new SimRoster(context, simCrashFaults, network, diskDamageLimit);
+    this.drains = new SimDrains(context, roster, network);
     this.compoundFaults = new CompoundFaults(context, simCrashFaults, network, disks, quietPeriod);
   }
 
@@ -39,20 +41,15 @@ final class FaultDispatcher {
   boolean permits(FaultKind fault) {
     boolean addsBroker =
         fault == FaultKind.NEW_BROKER || fault == FaultKind.LOST_BROKER || fault == FaultKind.DRAIN;
-    boolean takesBroker = fault == FaultKind.LOST_BROKER || fault == FaultKind.DRAIN;
-    boolean partitions =
-        fault == FaultKind.ISOLATE
-            || fault == FaultKind.PARTITION
-            || fault == FaultKind.MAJORITY_OF_REPLICAS_IN_MINORITY;
+
     return !quietPeriod.holds()
-        && !(takesBroker && drains.isUnderWay())
-        && !(partitions && drains.forbidsPartitions())
+        && !(fault == FaultKind.DRAIN && roster.isDraining())
         && (!SimFaults.damagesDisk(fault) || diskDamageLimit.isRepaired())
-        && (!addsBroker || (disks.hasRoomForNewcomer() && !network.isPartitioned()));
+        && (!addsBroker || roster.hasRoomForNewcomer());
   }
 
   boolean isDraining() {
-    return drains.isUnderWay();
+    return roster.isDraining();
   }
 
   /** {@code other} is a second broker, for the faults that take two. */
@@ -87,9 +84,9 @@ final class FaultDispatcher {
       case FLIP_BIT -> disks.flipBit(victim);
       case TRUNCATE -> disks.truncate(victim);
       case LOST_JOURNAL_TAIL -> compoundFaults.loseJournalTail();
-      case LOST_BROKER -> disks.destroy(victim);
-      case DRAIN -> drains.begin(victim);
-      case NEW_BROKER -> disks.addBroker();
+      case LOST_BROKER -> roster.destroy(victim);
+      case DRAIN -> drain(victim);
+      case NEW_BROKER -> roster.addBroker();
       case PAUSE -> machines.pause(machine);
       case SUSPENSION -> machines.suspend(machine);
       case STUTTER -> machines.stutter(machine);
@@ -115,6 +112,22 @@ final class FaultDispatcher {
       case CLIENT_CUT -> network.cutPair(machine, site);
       case SPLIT_OR_MERGE -> context.clientHosts().traffic().reshape();
       default -> throw new IllegalArgumentException("The simulation cannot inject " + fault + ".");
+    }
+  }
+
+  /** Chance alone would seldom lose a broker, the drained one or another, before a drain ends. */
+  private void drain(SimBroker victim) {
+    drains.begin(victim);
+    if (random.oneIn(3)) {
+      context
+          .world()
+          .after(
+              random.millis(10, 3_000),
+              () -> {
+                if (!context.activeFaults().areOver() && permits(FaultKind.LOST_BROKER)) {
+                  roster.destroy(random.any(context.brokers()));
+                }
+              });
     }
   }
 }

@@ -22,6 +22,16 @@ public final class RunLog {
     counts.merge(nameOf(kind, which), times, Long::sum);
   }
 
+  public void count(FaultCase made) {
+    count(made, 1);
+  }
+
+  public void count(FaultCase made, long times) {
+    if (times > 0) {
+      count("fault_cases", made, times);
+    }
+  }
+
   public static String nameOf(String kind, Enum<?> which) {
     return kind + "." + which.name().toLowerCase(Locale.ROOT);
   }

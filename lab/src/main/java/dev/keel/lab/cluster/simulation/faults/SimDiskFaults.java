@@ -8,22 +8,19 @@ import dev.keel.simulator.Drive;
 import dev.keel.simulator.Machine;
 import dev.keel.storage.format.FileKind;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** Disks that fill up, rot, go back in time or are lost, and brokers that come and go for good. */
+/** Disks that fill up, rot, go back in time or are lost. */
 final class SimDiskFaults {
-  private static final int MOST_NEWCOMERS = 2;
 
   private final FaultContext context;
   private final RandomChoices random;
   private final SimCrashFaults simCrashFaults;
   private final QuietPeriod quietPeriod;
   private final DiskDamageLimit diskDamageLimit;
-  private int newcomers;
 
   SimDiskFaults(
       FaultContext context,
@@ -100,66 +97,6 @@ final class SimDiskFaults {
     diskDamageLimit.awaitRepair();
   }
 
-  /** Loses a broker for good, and starts another if too few would be left. */
-  void destroy(SimBroker victim) {
-    diskDamageLimit.begin(victim);
-    simCrashFaults.destroy(victim);
-    diskDamageLimit.noteDestroyed(victim);
-    addSuccessorIfNeeded(victim);
-    diskDamageLimit.awaitRepair();
-  }
-
-  /**
-   * Starts a broker in the zone of one that goes: if too few would be left, and sometimes anyway.
-   */
-  void addSuccessorIfNeeded(SimBroker going) {
-    List<SimBroker> staying =
-        context.brokers().stream().filter(other -> !other.equals(going)).toList();
-    if (staying.size() < 3 || isZoneShort(going, staying) || random.oneIn(3)) {
-      admit(context.cluster().addBroker(going.zone()));
-    }
-  }
-
-  /**
-   * Switches a removed broker off for good. A fault may just have restarted it, and it may then
-   * have joined again, so this counts as the loss of a disk.
-   */
-  void retire(SimBroker removed, Runnable done) {
-    context.when(
-        () -> diskDamageLimit.isRepaired() || context.activeFaults().areOver(),
-        () -> {
-          if (diskDamageLimit.isRepaired()) {
-            diskDamageLimit.begin(removed);
-            simCrashFaults.destroy(removed);
-            diskDamageLimit.noteDestroyed(removed);
-            diskDamageLimit.awaitRepair();
-          }
-          done.run();
-        });
-  }
-
-  /** A zone may have to hold two replicas, and none of its copies is rebuilt in another zone. */
-  private boolean isZoneShort(SimBroker gone, List<SimBroker> staying) {
-    return gone.zone() != null
-        && context.cluster().zoneOf(gone).stream().filter(staying::contains).count() < 2;
-  }
-
-  boolean hasRoomForNewcomer() {
-    return newcomers < MOST_NEWCOMERS;
-  }
-
-  void addBroker() {
-    admit(context.cluster().addBroker());
-  }
-
-  private void admit(SimBroker newcomer) {
-    newcomers++;
-    context.brokers().add(newcomer);
-    String name = context.brokers().getLast().toString();
-    context.runLog().note("add " + name);
-    context.log().serving(List.of(name));
-  }
-
   /** Takes a copy now, and puts it back some time after the broker has flushed more. */
   void rollBack(SimBroker victim) {
     diskDamageLimit.begin(victim);
@@ -197,6 +134,7 @@ final class SimDiskFaults {
       machine.kill();
     } else {
       machine.cutPower();
+      context.runLog().count(FaultCase.JOURNAL_TAIL_LOST_AT_POWER_CUT);
     }
     FileKind.JOURNAL.numbers(machine.disk()).reversed().stream()
         .map(FileKind.JOURNAL::fileName)
@@ -223,6 +161,9 @@ final class SimDiskFaults {
       SimBroker victim, String what, BiFunction<Drive, Predicate<String>, Optional<String>> how) {
     diskDamageLimit.begin(victim);
     Machine machine = victim.machine();
+    if (random.oneIn(2)) {
+      simCrashFaults.cutPower(victim);
+    }
     Consumer<Predicate<String>> deed =
         eligible -> {
           Optional<String> file = how.apply(machine.drive(), eligible);
@@ -235,6 +176,7 @@ final class SimDiskFaults {
       case 2 -> deed.accept(isJournal.negate());
       default -> {
         deed.accept(isJournal);
+        context.runLog().count(FaultCase.JOURNAL_DAMAGED_WHILE_DOWN, machine.isRunning() ? 0 : 1);
         if (machine.isRunning() && random.oneIn(2)) {
           machine.kill();
           simCrashFaults.start(victim);

@@ -21,50 +21,38 @@ final class SimDrains {
   private static final Duration RETRY_DELAY = Duration.ofMillis(300);
 
   private final FaultContext context;
-  private final SimDiskFaults disks;
+  private final SimRoster roster;
   private final SimNetworkFaults network;
   private final BrokerDrains drains;
   private final UnreachableTime unreachableTime;
   private Duration begunAt = Duration.ZERO;
-  private boolean underWay;
-  private boolean ordered;
-  private boolean removing;
 
-  SimDrains(FaultContext context, SimDiskFaults disks, SimNetworkFaults network) {
+  private boolean ordered;
+
+  SimDrains(FaultContext context, SimRoster roster, SimNetworkFaults network) {
     this.context = context;
-    this.disks = disks;
+    this.roster = roster;
     this.network = network;
     this.drains = context.cluster().admin().drains();
     this.unreachableTime = new UnreachableTime(context, network);
   }
 
-  boolean isUnderWay() {
-    return underWay;
-  }
-
-  /**
-   * The checker counts a partition's sides by the brokers that run, so the roster must be those.
-   */
-  boolean forbidsPartitions() {
-    return removing;
-  }
-
   void begin(SimBroker victim) {
-    underWay = true;
+
     begunAt = context.world().now();
     String name = victim.toString();
     context.runLog().note("drain " + name);
-    disks.addSuccessorIfNeeded(victim);
+    roster.beginDrain(victim);
     if (context.random().oneIn(3)) {
       repeat(
-          () -> drain(name),
+          () -> isDestroyed(victim) ? describeIfRefused(victim, drain(name)) : drain(name),
           any -> true,
           any -> context.world().after(context.random().millis(10, 5_000), () -> cancel(victim)));
     } else {
       repeat(
           () -> describeIfRefused(victim, drain(name)),
           progress -> progress.state() == State.DRAINED || wasDroppedAsLost(victim, progress),
-          progress -> removeOnceHealed(victim));
+          progress -> remove(victim));
     }
   }
 
@@ -81,7 +69,7 @@ final class SimDrains {
           if (progress.state() == State.SERVING) {
             end(DrainEnd.CANCELLED);
           } else {
-            removeOnceHealed(victim);
+            remove(victim);
           }
         });
   }
@@ -91,7 +79,7 @@ final class SimDrains {
       SimBroker victim, CompletableFuture<DrainProgress> order) {
     return order.exceptionallyCompose(
         failure ->
-            ordered && context.activeFaults().areOver()
+            (ordered && context.activeFaults().areOver()) || isDestroyed(victim)
                 ? drains.describe(victim.toString())
                 : CompletableFuture.failedFuture(failure));
   }
@@ -104,29 +92,29 @@ final class SimDrains {
   private boolean wasDroppedAsLost(SimBroker victim, DrainProgress progress) {
     Duration half = SimBroker.LOST_AFTER.dividedBy(2);
     return progress.state() == State.ABSENT
-        && unreachableTime.of(victim).compareTo(half) >= 0
-        && unreachableTime.wasUnreachableSince(victim, begunAt.minus(half));
+        && (isDestroyed(victim)
+            || (unreachableTime.of(victim).compareTo(half) >= 0
+                && unreachableTime.wasUnreachableSince(victim, begunAt.minus(half))));
   }
 
-  private void removeOnceHealed(SimBroker victim) {
-    context.when(() -> !network.isPartitioned(), () -> remove(victim));
+  private boolean isDestroyed(SimBroker victim) {
+    return !context.brokers().contains(victim);
   }
 
   private void remove(SimBroker victim) {
-    removing = true;
+    network.noteRemoval(victim);
     String name = victim.toString();
     context.runLog().note("remove " + name);
     repeat(
         () -> drains.remove(name).exceptionallyCompose(offTheRoster -> drains.describe(name)),
         progress -> progress.state() == State.ABSENT,
-        any -> disks.retire(victim, () -> end(DrainEnd.REMOVED)));
+        any -> roster.retire(victim, () -> end(DrainEnd.REMOVED)));
   }
 
   private void end(DrainEnd how) {
     context.runLog().count("drains", how, 1);
-    underWay = false;
+    roster.endDrain();
     ordered = false;
-    removing = false;
   }
 
   private void repeat(

@@ -8,6 +8,9 @@ import java.time.Duration;
 
 /** Faults of one simulated machine: pauses, slowness, and wrong clocks. */
 final class SimMachineFaults {
+  /** How many times too fast a clock may run. */
+  static final int FASTEST_CLOCK = 10;
+
   private final FaultContext context;
   private final ActiveFaults activeFaults;
   private final RandomChoices random;
@@ -65,14 +68,15 @@ final class SimMachineFaults {
   void jumpClock(Machine machine) {
     Duration by = Duration.ofSeconds(random.scale(1, 10_000_000) * (random.oneIn(2) ? 1L : -1L));
     activeFaults
-        .begin(FaultEffect.CLOCK, machine, "clock jumps " + by)
+        .begin(FaultEffect.TIME_OF_DAY, machine, "clock jumps " + by)
         .undoneBy(machine.clock()::correct)
         .endSometime();
     machine.clock().jump(by);
   }
 
   void driftClock(Machine machine) {
-    runClockAt(machine, random.scale(10, 1_000) / 100.0).endAfter(random.millis(1_000, 15_000));
+    runClockAt(machine, random.scale(10, 100 * FASTEST_CLOCK) / 100.0)
+        .endAfter(random.millis(1_000, 15_000));
   }
 
   void stopClock(Machine machine) {

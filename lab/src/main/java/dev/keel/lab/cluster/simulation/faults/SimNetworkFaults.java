@@ -1,20 +1,21 @@
 package dev.keel.lab.cluster.simulation.faults;
 
 import dev.keel.lab.checker.FaultEffect;
-import dev.keel.lab.checker.recording.FaultLog;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.traffic.RandomChoices;
-import dev.keel.protocol.wire.BetweenBrokers;
-import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.GroupRequest;
+import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.Transmission;
 import dev.keel.simulator.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -30,7 +31,10 @@ final class SimNetworkFaults {
   /** How many faults in force cut each route. */
   private final Map<Route, Integer> cuts = new HashMap<>();
 
-  private int partitions;
+  /** The partitions in force, with the routes that each cuts. */
+  private final Map<SimPartition, List<Route>> partitions = new LinkedHashMap<>();
+
+  private final Set<SimBroker> removed = new HashSet<>();
 
   SimNetworkFaults(FaultContext context) {
     this.context = context;
@@ -60,20 +64,33 @@ final class SimNetworkFaults {
     }
     ActiveFaults.ActiveFault activeFault =
         activeFaults.begin(FaultEffect.CUT_OFF, near, "partition between " + far + " and");
-    List<Route> routes = concat(between(near, far), between(far, near));
-    routes.forEach(this::cut);
-    FaultLog.Entry complete =
-        context.log().partition(List.of(countedAgainst(far, near), countedAgainst(near, far)));
-    partitions++;
+    List<Route> routes = new ArrayList<>(cutBothWays(near, far));
+    var partition = new SimPartition(context, near, far, removed::contains);
+    partitions.put(partition, routes);
+    context
+        .runLog()
+        .count(
+            FaultCase.REMOVAL_DURING_PARTITION,
+            context.brokers().stream().anyMatch(removed::contains) ? 1 : 0);
     return activeFault
-        .undoneBy(complete::end)
-        .undoneBy(() -> partitions--)
+        .undoneBy(partition::end)
+        .undoneBy(() -> partitions.remove(partition))
         .undoneBy(() -> heal(routes));
   }
 
-  /** A broker that was added now would be on neither side. */
-  boolean isPartitioned() {
-    return partitions > 0;
+  /** Puts a new broker on one side of each partition. */
+  void placeNewcomer(Machine newcomer) {
+    context.runLog().count(FaultCase.BROKER_ADDED_DURING_PARTITION, partitions.size());
+    partitions.forEach(
+        (partition, routes) ->
+            routes.addAll(cutBothWays(List.of(newcomer), partition.place(newcomer))));
+  }
+
+  /** From now on this broker may be off the roster, though it runs. */
+  void noteRemoval(SimBroker broker) {
+    context.runLog().count(FaultCase.REMOVAL_DURING_PARTITION, partitions.size());
+    removed.add(broker);
+    partitions.keySet().forEach(SimPartition::recount);
   }
 
   /** Whether its path to or from at least half of the other brokers is cut. */
@@ -181,9 +198,8 @@ final class SimNetworkFaults {
   }
 
   /**
-   * Every request must be safe to send again. Of clients' requests, only produces, commits, joins
-   * and leaves that were ok are repeated: the history would have no word for what any other then
-   * did.
+   * Every request must be safe to send again. Only those that were ok are repeated: the history
+   * would have no word for what any other then did.
    */
   void repeatRequests(Machine victim) {
     Runnable stop =
@@ -191,34 +207,26 @@ final class SimNetworkFaults {
             victim,
             seen -> {
               Transmission call = seen.call();
-              boolean fit =
-                  seen.concerns(BetweenBrokers.class)
-                      || seen.concerns(DataRequest.Produce.class)
-                      || seen.concerns(GroupRequest.Commit.class)
-                      || seen.concerns(GroupRequest.Join.class)
-                      || seen.concerns(GroupRequest.Leave.class);
-              if (call != null && fit && random.oneIn(3)) {
+              boolean isRare =
+                  seen.concerns(GroupRequest.Join.class) || seen.concerns(GroupRequest.Leave.class);
+              if (call != null && (isRare || random.oneIn(3))) {
                 world.after(random.millis(1, 5_000), call::repeat);
+                countRepeat(seen.subject());
               }
             });
     lingering(victim, "repeats requests", Duration.ofSeconds(5), stop);
   }
 
-  /**
-   * A side's hosts, but for newcomers that the other side has not heard of, and so cannot count.
-   * They are left out only down to a tie, and never against a lone broker, which must refuse
-   * whoever is missing.
-   */
-  private List<String> countedAgainst(List<Machine> other, List<Machine> side) {
-    List<SimBroker> counters = context.brokersOn(other);
-    List<SimBroker> counted = context.brokersOn(side);
-    List<String> hosts = new ArrayList<>(ActiveFaults.hostsOf(side));
-    counted.stream()
-        .filter(broker -> counters.size() > 1 && context.cluster().isNewcomer(broker))
-        .filter(newcomer -> !counters.stream().allMatch(newcomer::isOnTheRosterOf))
-        .limit(Math.max(0, counted.size() - counters.size()))
-        .forEach(stranger -> hosts.remove(stranger.toString()));
-    return hosts;
+  private void countRepeat(Object request) {
+    if (request instanceof GroupRequest.Join) {
+      context.runLog().count(FaultCase.JOIN_REPEATED);
+    } else if (request instanceof GroupRequest.Leave) {
+      context.runLog().count(FaultCase.LEAVE_REPEATED);
+    } else if (request instanceof TopicRequest.Split
+        || request instanceof TopicRequest.Merge
+        || request instanceof TopicRequest.AlterTopic) {
+      context.runLog().count(FaultCase.TOPIC_CHANGE_REPEATED);
+    }
   }
 
   private void lingering(Machine victim, String what, Duration aftermath, Runnable stop) {
@@ -252,6 +260,12 @@ final class SimNetworkFaults {
         .undoneBy(() -> heal(routes))
         .endSometime();
     routes.forEach(this::cut);
+  }
+
+  private List<Route> cutBothWays(List<Machine> near, List<Machine> far) {
+    List<Route> routes = concat(between(near, far), between(far, near));
+    routes.forEach(this::cut);
+    return routes;
   }
 
   private void cut(Route route) {

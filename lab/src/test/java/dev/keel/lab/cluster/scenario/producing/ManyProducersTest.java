@@ -115,6 +115,29 @@ class ManyProducersTest {
     cluster.await(sendAs("berth-8", "a2"));
   }
 
+  /** Names are dated every ten minutes, so one is used in each of those. Asking renews a name. */
+  @Test
+  void aNameIsRememberedForADayAndAtMost25MinutesMoreWheneverItWasUsed() {
+    cluster.createTopic("arrivals");
+    int day = (int) Duration.ofDays(1).toMinutes();
+    for (int minute = 0; minute < day + 35; minute++) {
+      if (minute < 10) {
+        cluster.await(sendAs("asked-in-time-" + minute, "first"));
+        cluster.await(sendAs("asked-too-late-" + minute, "first"));
+      } else if (minute == day / 2) {
+        cluster.await(cluster.admin().split("arrivals", Bytes.EMPTY));
+      } else if (minute > day && minute <= day + 10) {
+        // A producer may go on sending for a minute without a report.
+        cluster.await(sendAs("asked-in-time-" + (minute - day - 1), "resent"));
+      } else if (minute >= day + 25) {
+        cluster.await(sendAs("asked-too-late-" + (minute - day - 25), "new"));
+      }
+      letPass(Duration.ofSeconds(58));
+    }
+
+    assertThat(storedUnderA()).doesNotContain("resent").filteredOn("new"::equals).hasSize(10);
+  }
+
   @Test
   void aNameThatHasExpiredBeginsAfreshThoughItsSegmentIsStillOpen() {
     cluster.createTopic("arrivals");

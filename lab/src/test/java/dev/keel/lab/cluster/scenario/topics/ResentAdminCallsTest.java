@@ -148,6 +148,22 @@ class ResentAdminCallsTest {
     assertThat(cluster.await(created).settings()).isEqualTo(BRIEF);
   }
 
+  /** It once halved the merged range on its way to the one that it named, and could then refuse. */
+  @Test
+  void aSplitThatAMergeOvertookHasNoEffectUntilItIsMadeAgain() {
+    cluster.createTopic(TOPIC);
+    cluster.await(other.split(TOPIC, Bytes.EMPTY));
+    onFirst(Split.class, cluster, first, sent -> sent.hold(Duration.ofMillis(300)));
+    var split = resending.split(TOPIC, Bytes.EMPTY);
+    cluster.runFor(Duration.ofMillis(100));
+
+    cluster.await(other.merge(TOPIC, Bytes.EMPTY));
+
+    assertThat(split).isNotDone();
+    assertThat(cluster.await(split).ranges()).hasSize(2);
+    assertThat(cluster.describe(TOPIC).splits()).isEqualTo(2);
+  }
+
   /** Once the client sends such a request, it hears from no broker until the network heals. */
   static void loseAnswerTo(Class<?> type, SimCluster cluster, SimClient client) {
     onFirst(

@@ -27,8 +27,8 @@ class DiskDamageLimitTest {
   private final World world = cluster.world();
   private final FaultContext context = context();
   private final DiskDamageLimit limit = new DiskDamageLimit(context);
-  private final SimDiskFaults faults =
-      new SimDiskFaults(context, new SimCrashFaults(context), new QuietPeriod(context), limit);
+  private final SimRoster roster =
+      new SimRoster(context, new SimCrashFaults(context), new SimNetworkFaults(context), limit);
   private boolean registering;
 
   @Test
@@ -44,7 +44,7 @@ class DiskDamageLimitTest {
     cluster.brokers().forEach(broker -> broker.machine().drive().slowFlushesBy(DELAY));
     cluster.runUntil(() -> registering);
 
-    faults.retire(newcomer, () -> {});
+    roster.retire(newcomer, () -> {});
     cluster.runUntil(limit::isRepaired);
     cluster.runUntil(() -> cluster.brokers().getFirst().countsOn(newcomer));
 
