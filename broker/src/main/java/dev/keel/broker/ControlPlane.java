@@ -14,7 +14,9 @@ import dev.keel.broker.monitoring.BrokerMetrics;
 import dev.keel.broker.monitoring.PeerEventLog;
 import dev.keel.broker.monitoring.VnodeEventLog;
 import dev.keel.broker.raft.RaftHost;
+import dev.keel.broker.root.RootRecovery;
 import dev.keel.broker.root.RootReplica;
+import dev.keel.broker.root.RootWitness;
 import dev.keel.broker.vnode.ControlContext;
 import dev.keel.broker.vnode.VnodeHost;
 import dev.keel.common.ErrorCode;
@@ -22,6 +24,7 @@ import dev.keel.protocol.cluster.BrokerCondition;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Era;
 import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
@@ -76,6 +79,8 @@ final class ControlPlane implements RpcHandler {
   private final VnodeRouter router;
   private final RootReplica root;
   private final VnodeHost vnodes;
+  private final RootWitness rootWitness;
+  private final RootRecovery rootRecovery;
   private final FairQueue topicRequests;
   private final FairQueue groupRequests;
   private final FairQueue heartbeats;
@@ -110,7 +115,9 @@ final class ControlPlane implements RpcHandler {
             loop,
             self,
             raftLogs,
-            (to, group, message) -> peers.tell(to, new Notice.Raft(group, message)),
+            (to, group, message) ->
+                peers.tell(
+                    to, new Notice.Raft(group, message, Era.of(view().map().epoch()).value())),
             disk -> view().isFit(disk),
             disk -> view().isSlow(disk),
             peers::timeoutDoublings,
@@ -136,6 +143,8 @@ final class ControlPlane implements RpcHandler {
             membership,
             root,
             metrics.state());
+    this.rootWitness = new RootWitness(loop, membership, raft, vnodes::mapsOfLoggedSplits);
+    this.rootRecovery = new RootRecovery(loop, membership);
     this.topicRequests = new FairQueue(loop, MAX_REQUESTS_PER_TURN, RequestWaits.CONTROL_QUEUE);
     this.groupRequests = new FairQueue(loop, MAX_REQUESTS_PER_TURN, RequestWaits.CONTROL_QUEUE);
     this.heartbeats = new FairQueue(loop, 2L * Heartbeat.MAX_BEATS, RequestWaits.CONTROL_QUEUE);
@@ -243,6 +252,8 @@ final class ControlPlane implements RpcHandler {
           done.fail(MajorityProof.EXPIRED);
       case VnodeRequest<?> forLeader -> vnodes.handle(forLeader, reply, done);
       case FindLeader find -> vnodes.findLeader(find, find.replyTo(done));
+      case MoveReplica outdated when !rootWitness.admits(outdated) ->
+          done.refuse(ErrorCode.UNAVAILABLE, "The root is being recovered, or has been.");
       case MoveReplica moveReplica ->
           moveReplica
               .replyTo(done)
@@ -251,6 +262,8 @@ final class ControlPlane implements RpcHandler {
                       .map(ReplicaMove.Report::new));
       case InspectRoot inspect -> root.inspect(inspect.replyTo(done));
       case Request.SplitVnode split -> root.splitVnode(split, split.replyTo(done));
+      case Request.RecoverRoot recover -> rootRecovery.recover(recover, recover.replyTo(done));
+      case Request.SurveyRoot survey -> rootWitness.answer(survey, survey.replyTo(done));
       case Relay<?> relay -> relay(relay, done);
       case Heartbeat heartbeat -> vnodes.onHeartbeat(heartbeat, reply, heartbeat.replyTo(done));
 
@@ -262,10 +275,10 @@ final class ControlPlane implements RpcHandler {
   @Override
   public void onNotice(ServerConnection caller, Notice notice) {
     DiskId from = caller.broker();
-    if (from != null && notice instanceof Notice.Raft(var group, var message)) {
-      if (mayBeReplica(from)) {
+    if (from != null && notice instanceof Notice.Raft message) {
+      if (mayBeReplica(from) && rootWitness.admits(message)) {
         membership.connections().heardFrom(from);
-        raft.receive(from, group, message);
+        raft.receive(from, message.group(), message.message());
       }
     } else if (notice instanceof Notice.Watch(DiskId peer)) {
       watcher.subscribe(caller, peer);
@@ -292,11 +305,16 @@ final class ControlPlane implements RpcHandler {
 
   private void update(ClusterView next) {
     boolean newMap = view == null || view.map().epoch() < next.map().epoch();
+    boolean newEra =
+        Era.of(next.map().epoch()).isAfter(view == null ? Era.FIRST : Era.of(view.map().epoch()));
     view = next;
     router.update(next);
     watcher.update(next.map());
     if (newMap) {
       vnodes.host(next.map());
+    }
+    if (newEra) {
+      rootWitness.checkLogs();
     }
   }
 

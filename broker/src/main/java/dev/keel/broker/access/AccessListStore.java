@@ -21,7 +21,10 @@ public final class AccessListStore {
   /** How long a broker that starts waits for a peer's list, before it relies on its own. */
   private static final Duration PEER_WAIT = Duration.ofSeconds(2);
 
+  private static final Duration SAVE_POLL_PERIOD = Duration.ofMillis(10);
+
   private final Authenticator authenticator;
+  private final Loop loop;
   private final Disk disk;
   private final Loop diskLoop;
   private final AtomicReference<@Nullable AccessList> unsaved = new AtomicReference<>();
@@ -34,6 +37,7 @@ public final class AccessListStore {
   /** Reads the saved list, so it may block. */
   public AccessListStore(Authenticator authenticator, Loop loop, Disk disk, Loop diskLoop) {
     this.authenticator = authenticator;
+    this.loop = loop;
     this.disk = disk;
     this.diskLoop = diskLoop;
     this.current = AccessListFile.read(disk);
@@ -48,6 +52,19 @@ public final class AccessListStore {
     return authenticator.isEnabled();
   }
 
+  public AccessList current() {
+    return current;
+  }
+
+  /** Runs {@code then} once the list is on disk. */
+  public void afterSave(Runnable then) {
+    if (unsaved.get() == null) {
+      then.run();
+    } else {
+      loop.schedule(SAVE_POLL_PERIOD, () -> afterSave(then));
+    }
+  }
+
   /** What to gossip: null while there has been no token. */
   public AccessList.@Nullable Version version() {
     return version.equals(AccessList.Version.NONE) ? null : version;
@@ -55,7 +72,7 @@ public final class AccessListStore {
 
   /** Notes the version of a peer's list, and says whether that has something to fetch. */
   public boolean compareWith(AccessList.@Nullable Version peer) {
-    if (peer != null && peer.revoked() == version.revoked()) {
+    if (peer != null && peer.revoked() == version.revoked() && !version.lacksRevocationsOf(peer)) {
       beginUse();
     }
     return peer != null && version.lacksSomeOf(peer);

@@ -57,6 +57,8 @@ final class RequiredRights {
               heartbeat.beats().stream().map(beat -> memberOf(beat.memberRef().group())).toList());
       case Request.FindLeader find -> ANY_TOKEN;
       case Request.InspectRoot inspect -> Requirement.of(Permission.cluster(DESCRIBE));
+      case Request.RecoverRoot recover ->
+          administer(recover.acceptLoss() ? "recover the root" : "plan the root's recovery");
       case Request.SplitVnode split -> administer("split vnode " + split.vnode());
       case BetweenBrokers internal -> BROKERS_ONLY;
     };

@@ -17,6 +17,7 @@ import dev.keel.protocol.access.AccessToken;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Era;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
@@ -106,6 +107,12 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
       return;
     }
     Broker broker = request.broker();
+    if (mayHaveBeenRemoved(request, map)) {
+      done.refuse(
+          ErrorCode.FORBIDDEN,
+          "This broker was off the roster when the root was recovered, so stop it. If it is started again, it joins anew.");
+      return;
+    }
     Broker holder = map.brokerNamed(broker.id()).orElse(null);
     boolean sameDisk = holder == null || holder.disk().equals(broker.disk());
     var command =
@@ -135,6 +142,13 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
     } else {
       gossipMessenger.findOtherProcess(holder, PING_TIMEOUT, decide);
     }
+  }
+
+  /** A recovered root does not know whom the old one removed. */
+  private static boolean mayHaveBeenRemoved(ClusterRequest.Register request, ClusterMap map) {
+    return !request.empty()
+        && map.broker(request.broker().disk()).isEmpty()
+        && Era.of(map.epoch()).isAfter(Era.of(request.startEpoch()));
   }
 
   void raiseFeatureLevel(int level, Callback<ClusterMap> done) {
@@ -180,7 +194,21 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
   }
 
   void listTokens(long after, Callback<AccessList.Update> done) {
-    readMap(done.delegateFailure(map -> done.ok(state.tokens().pageAfter(after))));
+    readMap(done.delegateFailure(map -> listAllKnown(map, after, done)));
+  }
+
+  /** A broker that was away for the root's recovery may have brought back a revocation since. */
+  private void listAllKnown(ClusterMap map, long after, Callback<AccessList.Update> done) {
+    AccessList.Update unheard = accessList.updateFor(state.tokens().version());
+    if (map.root().recovery() == null
+        || unheard == null
+        || state.tokens().merge(unheard).equals(state.tokens())) {
+      done.ok(state.tokens().pageAfter(after));
+    } else {
+      propose(
+          new RootCommand.MergeTokens(unheard),
+          done.delegateFailure(next -> listAllKnown(next, after, done)));
+    }
   }
 
   /** Every replica does this, so a change spreads even if its leader dies once it has committed. */

@@ -101,6 +101,8 @@ public final class Membership {
 
   private final DiskIdentity identity;
   private final WatermarkTracker watermarkTracker;
+  private final AccessListStore accessList;
+  private final Consumer<Failure> onMustStop;
   private final MemberList members;
   private final ClusterMapStore mapStore;
   private final ClusterViewPublisher viewPublisher;
@@ -140,6 +142,8 @@ public final class Membership {
       MajorityProof proof,
       Consumer<Failure> onMustStop,
       Consumer<String> onRollback) {
+    this.accessList = accessList;
+    this.onMustStop = onMustStop;
     identity = localDisk.identity();
     watermarkTracker = localDisk.watermarkTracker();
     members = new MemberList(firstMemberState(identity, addresses, featureLevels));
@@ -179,6 +183,7 @@ public final class Membership {
     mapWriter = new ClusterMapWriter(loop, members, mapStore, accessList, gossipMessenger);
     registration =
         new BrokerRegistration(members, mapStore, connections, gossipMessenger, onMustStop);
+    mapStore.onLostOrder(onMustStop);
     mapStore.onChange(() -> members.announce(false));
     mapStore.onChange(minorityDetector::rosterChanged);
     mapStore.onChange(() -> checkFeatureLevel(onMustStop));
@@ -204,6 +209,28 @@ public final class Membership {
   /** The control plane's connections, which find each disk wherever gossip last saw it. */
   public ConnectionPool connections() {
     return connections;
+  }
+
+  public Broker self() {
+    return members.self().broker();
+  }
+
+  public ClusterMapStore mapStore() {
+    return mapStore;
+  }
+
+  public AccessListStore accessList() {
+    return accessList;
+  }
+
+  /** Whether this disk has never been on the roster, and so holds no vote or record. */
+  public boolean hasNeverJoined() {
+    return !identity.hasJoined() && !registration.hasBeenOnRoster();
+  }
+
+  /** Ends this broker, which cannot go on. */
+  public void stop(Failure reason) {
+    onMustStop.accept(reason);
   }
 
   public IsolationDetector isolationDetector() {
@@ -352,7 +379,7 @@ public final class Membership {
     rollbackCheck.askRemainingPeers();
     // A rolled-back disk must not take its broker id back from its successor.
     if (rollbackCheck.hasPassed()) {
-      registration.registerIfNeeded(!identity.hasJoined(), rollbackCheck.startEpoch());
+      registration.registerIfNeeded(hasNeverJoined(), rollbackCheck.startEpoch());
     }
   }
 

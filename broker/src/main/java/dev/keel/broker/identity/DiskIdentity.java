@@ -6,6 +6,7 @@ import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskHistory;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Era;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.runtime.Disk;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param map the last that this broker adopted, or null if it has not been in a cluster yet
  * @param past the flush watermark at the end of each earlier boot, oldest first
  * @param hasJoined whether any map that it has adopted had this disk on the roster
+ * @param promised the latest era that it has promised to a recovery of the root, if any
  */
 public record DiskIdentity(
     DiskId disk,
@@ -28,7 +30,8 @@ public record DiskIdentity(
     Boot boot,
     @Nullable ClusterMap map,
     List<FlushWatermark> past,
-    boolean hasJoined) {
+    boolean hasJoined,
+    @Nullable Era promised) {
   static final SingleRecordFile<DiskIdentity> FILE =
       new SingleRecordFile<>("identity", 3, Codec.of(DiskIdentity.class));
 
@@ -41,7 +44,8 @@ public record DiskIdentity(
         bootAfter(new Boot(0), random),
         map,
         List.of(),
-        false);
+        false,
+        null);
   }
 
   /** Whether this boot created the identity, so that no peer can have seen an earlier watermark. */
@@ -74,7 +78,11 @@ public record DiskIdentity(
 
   public DiskIdentity with(ClusterMap newMap) {
     return new DiskIdentity(
-        disk, broker, boot, newMap, past, hasJoined || newMap.broker(disk).isPresent());
+        disk, broker, boot, newMap, past, hasJoined || newMap.broker(disk).isPresent(), promised);
+  }
+
+  public DiskIdentity promising(Era era) {
+    return new DiskIdentity(disk, broker, boot, map, past, hasJoined, era);
   }
 
   public void saveTo(Disk directory) {
@@ -91,7 +99,7 @@ public record DiskIdentity(
         Stream.concat(past.stream(), Stream.of(new FlushWatermark(disk, boot, units)))
             .skip(past.size() == DiskHistory.MAX_PAST_BOOTS ? 1 : 0)
             .toList();
-    return new DiskIdentity(disk, broker, bootAfter(boot, random), map, ends, hasJoined);
+    return new DiskIdentity(disk, broker, bootAfter(boot, random), map, ends, hasJoined, promised);
   }
 
   /** The high half counts starts. The low half is random, as a restored disk repeats a count. */

@@ -21,6 +21,7 @@ import dev.keel.broker.raft.node.SurvivorLog;
 import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.LoggedMove;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.ReplicaRecovery;
@@ -42,6 +43,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,6 +172,20 @@ public final class RaftHost {
   /** How far the replica here has come, if one is running. */
   public Optional<LogEnd> logEndOf(VnodeId group) {
     return Optional.ofNullable(replicas.get(group)).map(RaftReplica::logEnd);
+  }
+
+  /** The commands that the replica here has in its log, and does not know to be committed. */
+  public Stream<Bytes> unappliedCommands(VnodeId group) {
+    return Stream.ofNullable(replicas.get(group)).flatMap(RaftReplica::unappliedCommands);
+  }
+
+  /** For each running replica whose group has ever moved. */
+  public List<LoggedMove> latestMoves() {
+    return replicas.values().stream().flatMap(replica -> replica.latestMove().stream()).toList();
+  }
+
+  public boolean leads(VnodeId group) {
+    return leaderStateOf(group).isPresent();
   }
 
   /** Whether this disk has a Raft log for a group whose replica has not been started. */

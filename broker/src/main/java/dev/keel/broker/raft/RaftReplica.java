@@ -6,6 +6,7 @@ import dev.keel.broker.raft.api.StateMachine;
 import dev.keel.broker.raft.context.RaftContext;
 import dev.keel.broker.raft.context.ReplicaSetView;
 import dev.keel.broker.raft.leader.LeaderState;
+import dev.keel.broker.raft.log.RaftEntryPayload;
 import dev.keel.broker.raft.log.RaftLogRecovery;
 import dev.keel.broker.raft.log.UnflushedWrites;
 import dev.keel.broker.raft.message.RaftEnvelope;
@@ -18,12 +19,14 @@ import dev.keel.broker.raft.node.MicroRaftNode;
 import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.LoggedMove;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.runtime.Deferred;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,6 +129,19 @@ final class RaftReplica<C, R> {
 
   List<Bytes> saveLog() {
     return node.saveLog();
+  }
+
+  Stream<Bytes> unappliedCommands() {
+    return node.unappliedOperations()
+        .flatMap(
+            operation ->
+                operation instanceof RaftEntryPayload.Commands commands
+                    ? commands.encoded().stream()
+                    : Stream.empty());
+  }
+
+  Optional<LoggedMove> latestMove() {
+    return node.latestMove();
   }
 
   LogEnd logEnd() {

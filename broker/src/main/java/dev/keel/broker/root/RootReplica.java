@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.cluster.Membership;
 import dev.keel.broker.cluster.map.RootCommand;
+import dev.keel.broker.cluster.map.RootState;
 import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.raft.api.Leadership;
 import dev.keel.broker.raft.api.RoleListener;
@@ -13,8 +14,10 @@ import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.RootStatus;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
@@ -43,6 +46,18 @@ public final class RootReplica implements RoleListener<RootCommand, ClusterMap> 
     this.raft = raft;
     this.router = router;
     this.lostAfter = lostAfter;
+  }
+
+  /** Starts the replica, which gives {@code listener} its changes of role. */
+  public void start(ReplicaSet replicaSet, RoleListener<RootCommand, ClusterMap> listener) {
+    Codec<RootCommand> codec = Codec.of(RootCommand.class);
+    if (raft.awaitsRecovery(VnodeId.ROOT, replicaSet)) {
+      // Until this is done the root has no leader, so the saved map is the recovery's own.
+      ClusterMap map = requireNonNull(membership.view()).map();
+      var first = new RootCommand.Recover(map, membership.accessList().current());
+      raft.recover(VnodeId.ROOT, replicaSet, codec, new RootState(() -> {}), first);
+    }
+    raft.start(VnodeId.ROOT, replicaSet, codec, membership.newRootState(), listener);
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.keel.common.Outcome;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Era;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Vnode;
@@ -122,7 +123,8 @@ final class VnodeSplitPlanner {
                 parent,
                 parent.replicas().stream()
                     .sorted(Comparator.comparing(disk -> !view.isFit(disk)))
-                    .toList());
+                    .toList(),
+                Era.of(map.epoch()));
       }
     }
     return map.withRing(ring);

@@ -3,7 +3,6 @@ package dev.keel.broker.vnode;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.cluster.Membership;
-import dev.keel.broker.cluster.map.RootCommand;
 import dev.keel.broker.limits.RequestWaits;
 import dev.keel.broker.monitoring.StateMetrics;
 import dev.keel.broker.raft.RaftHost;
@@ -43,6 +42,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,6 +120,26 @@ public final class VnodeHost {
         start(handover.child(), replicaSet);
       }
     }
+  }
+
+  /**
+   * The maps that ordered the splits in the Raft logs here, which this broker may never have had.
+   */
+  public List<ClusterMap> mapsOfLoggedSplits() {
+    Stream<ClusterMap> applied =
+        replicas.values().stream()
+            .flatMap(replica -> Stream.ofNullable(replica.state.handover()))
+            .map(SplitHandover::map);
+    Stream<ClusterMap> unapplied =
+        replicas.keySet().stream()
+            .flatMap(raft::unappliedCommands)
+            .map(Codec.of(VnodeCommand.class)::decode)
+            .flatMap(
+                command ->
+                    command instanceof VnodeCommand.Split split
+                        ? Stream.of(split.map())
+                        : Stream.empty());
+    return Stream.concat(applied, unapplied).toList();
   }
 
   private boolean hostsOrAwaits(VnodeId vnode) {
@@ -273,12 +293,7 @@ public final class VnodeHost {
 
   private void start(VnodeId group, ReplicaSet replicaSet) {
     if (group.equals(VnodeId.ROOT)) {
-      raft.start(
-          group,
-          replicaSet,
-          Codec.of(RootCommand.class),
-          membership.newRootState(),
-          leaders.watching(group, root));
+      root.start(replicaSet, leaders.watching(group, root));
     } else {
       VnodeRoleListener vnodeRoleListener = new VnodeRoleListener(group);
       replicas.put(group, vnodeRoleListener);

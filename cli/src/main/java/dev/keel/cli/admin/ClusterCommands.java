@@ -151,6 +151,20 @@ public final class ClusterCommands {
     }
   }
 
+  @Command(
+      description = "Rebuild a Raft group that has lost its majority for good.",
+      footer = "  keel cluster recover root --accept-loss")
+  void recover(
+      @Parameters(paramLabel = "GROUP", description = "The word root.") String group,
+      @Option(
+              names = "--accept-loss",
+              description = "Give up what only the lost replicas had. Without it, nothing changes.")
+          boolean acceptLoss) {
+    ArgumentConverters.require(group.equals("root"), "GROUP must be root.");
+    RootRecoveryReport.of(server.ask(admin -> admin.recoverRoot(acceptLoss)), acceptLoss)
+        .print(output);
+  }
+
   private void show(ClusterStatus status) {
     output.print(ClusterJson.of(status), StatusReports.cluster(status));
   }

@@ -44,6 +44,13 @@ final class ClusterDiagnosis {
           "The broker that answered reaches fewer than half of the cluster, so this is only its side.",
           "Start the brokers that are down. If they are running, mend the network, and ask one of them with --server.");
     }
+    if (status.root() == null
+        && 2 * view.map().root().disks().stream().filter(view::isUp).count()
+            <= view.map().root().disks().size()) {
+      add(
+          "The root has no majority, so no broker can join or be replaced.",
+          "Start the brokers that are down, with their disks. If those are gone, see keel cluster recover root.");
+    }
     int vnodes = view.map().ring().vnodes().size();
     if (!status.isServing()) {
       add(

@@ -1,5 +1,6 @@
 package dev.keel.protocol.access;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.keel.common.Bytes;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -23,12 +24,21 @@ public record AccessList(long created, Bytes revoked, List<AccessToken> tokens) 
   /** Keeps a page of tokens to about 100 KB at most, so that it delays no probe. */
   private static final int RULES_PER_PAGE = 500;
 
-  /** How many creations and revocations a list holds. */
-  public record Version(long created, long revoked) {
-    public static final Version NONE = new Version(0, 0);
+  /**
+   * How many creations and revocations a list holds.
+   *
+   * @param digest of the revocations. Two lists may have as many, but not the same, if one has a
+   *     revocation that the root's recovery never heard of
+   */
+  public record Version(long created, long revoked, int digest) {
+    public static final Version NONE = new Version(0, 0, 0);
 
     public boolean lacksSomeOf(Version other) {
-      return created < other.created || revoked < other.revoked;
+      return created < other.created || lacksRevocationsOf(other);
+    }
+
+    public boolean lacksRevocationsOf(Version other) {
+      return revoked < other.revoked || (revoked == other.revoked && digest != other.digest);
     }
   }
 
@@ -39,7 +49,11 @@ public record AccessList(long created, Bytes revoked, List<AccessToken> tokens) 
   public record Update(long after, long created, Bytes revoked, List<AccessToken> tokens) {}
 
   public Version version() {
-    return new Version(created, bits(revoked).cardinality());
+    BitSet bits = bits(revoked);
+    return new Version(
+        created,
+        bits.cardinality(),
+        bits.isEmpty() ? 0 : Hashing.xxh3_64().hashBytesToInt(bits.toByteArray()));
   }
 
   public boolean isRevoked(long id) {
@@ -66,6 +80,14 @@ public record AccessList(long created, Bytes revoked, List<AccessToken> tokens) 
     BitSet one = new BitSet();
     one.set(Math.toIntExact(id));
     return merge(new Update(created, created, Bytes.wrap(one.toByteArray()), List.of()));
+  }
+
+  /** The list in which the next {@code count} ids count as revoked, and so are never given out. */
+  public AccessList withIdsSkipped(int count) {
+    BitSet skipped = new BitSet();
+    skipped.set(Math.toIntExact(created + 1), Math.toIntExact(created + 1 + count));
+    return merge(
+        new Update(created, created + count, Bytes.wrap(skipped.toByteArray()), List.of()));
   }
 
   /** The next page for a list that has the tokens up to {@code after}. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The cluster's roster and vnode placement, which the root Raft group replicates. Every broker
  * keeps a copy on its own disk, so the root is never on the path of a record or a commit.
  *
- * @param epoch rises with each change
+ * @param epoch rises with each change, and jumps to a new {@link Era} when the root is recovered
  * @param maxRecordBytes the most that one record's key, value and headers may hold together
  * @param lost the roster's disks that have been down for too long, until they return
  * @param featureLevel a broker writes nothing that a build of this level could not read. It only
@@ -220,7 +220,11 @@ public record ClusterMap(
   }
 
   public ClusterMap inNextEpoch() {
+    return inEpoch(epoch + 1);
+  }
+
+  public ClusterMap inEpoch(long next) {
     return new ClusterMap(
-        id, epoch + 1, maxRecordBytes, roster, root, ring, lost, featureLevel, departures);
+        id, next, maxRecordBytes, roster, root, ring, lost, featureLevel, departures);
   }
 }

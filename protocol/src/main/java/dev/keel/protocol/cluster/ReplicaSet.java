@@ -87,6 +87,18 @@ public record ReplicaSet(
     List<ReplicaIncarnation> voters = new ArrayList<>();
     voters.add(incarnationOf(survivor).orElse(new ReplicaIncarnation(survivor, mapEpoch)));
     newcomers.forEach(disk -> voters.add(new ReplicaIncarnation(disk, mapEpoch)));
+    return recovered(voters, mapEpoch, highestKnown);
+  }
+
+  /** The same, but the first disk too is a new incarnation, and has only the recovery's command. */
+  public ReplicaSet recreated(List<DiskId> disks, long mapEpoch, Term highestKnown) {
+    return recovered(
+        disks.stream().map(disk -> new ReplicaIncarnation(disk, mapEpoch)).toList(),
+        mapEpoch,
+        highestKnown);
+  }
+
+  private ReplicaSet recovered(List<ReplicaIncarnation> voters, long mapEpoch, Term highestKnown) {
     Term last =
         recovery != null && recovery.term().isAfter(highestKnown) ? recovery.term() : highestKnown;
     var order = new ReplicaRecovery(mapEpoch, List.copyOf(voters), ReplicaRecovery.farAbove(last));

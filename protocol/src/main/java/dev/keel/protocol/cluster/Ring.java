@@ -52,13 +52,14 @@ public record Ring(List<Vnode> vnodes) {
   }
 
   /** The ring in which a new, pending vnode on these replicas has the upper half of an arc. */
-  public Ring split(Vnode parent, List<DiskId> replicas) {
+  public Ring split(Vnode parent, List<DiskId> replicas, Era era) {
     int highestId = vnodes.stream().mapToInt(vnode -> vnode.id().value()).max().orElseThrow();
+    var id = new VnodeId(Math.max(highestId + 1, era.firstVnode().value()));
     long start = middleOf(parent.start(), lastHashOf(parent));
     List<Vnode> grown = new ArrayList<>(vnodes);
     grown.add(
         indexOf(parent.start()) + 1,
-        new Vnode(new VnodeId(highestId + 1), start, ReplicaSet.initial(replicas), parent.id()));
+        new Vnode(id, start, ReplicaSet.initial(replicas), parent.id()));
     return new Ring(List.copyOf(grown));
   }
 

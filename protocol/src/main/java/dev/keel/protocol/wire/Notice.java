@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * chooses.
  */
 public sealed interface Notice extends Frame {
-  /** From one Raft replica to another. */
+  /** From one Raft replica to another, with the number of the {@code Era} of the sender's map. */
   @Tag(21)
-  record Raft(VnodeId group, Bytes message) implements Notice, BetweenBrokers {}
+  record Raft(VnodeId group, Bytes message, long era) implements Notice, BetweenBrokers {}
 
   /**
    * Asks one of a broker's watchers for its {@link PeerStatus}: now, and at each change while this

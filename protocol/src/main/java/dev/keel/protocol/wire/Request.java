@@ -2,9 +2,13 @@ package dev.keel.protocol.wire;
 
 import dev.keel.common.Done;
 import dev.keel.protocol.Tag;
+import dev.keel.protocol.access.AccessList;
+import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Era;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.ReplicaMove;
+import dev.keel.protocol.cluster.RootRecoveryPlan;
 import dev.keel.protocol.cluster.RootStatus;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
@@ -14,6 +18,7 @@ import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.result.Callback;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An RPC request to a broker. Every request is safe to send again.
@@ -28,6 +33,8 @@ public sealed interface Request<R>
         Request.MoveReplica,
         Request.InspectRoot,
         Request.SplitVnode,
+        Request.RecoverRoot,
+        Request.SurveyRoot,
         Request.Relay,
         Request.Heartbeat {
   /**
@@ -60,6 +67,23 @@ public sealed interface Request<R>
    */
   @Tag(10)
   record SplitVnode(VnodeId vnode, long lastHash) implements Request<Done> {}
+
+  /**
+   * Asks any broker to recover a root that has no leader, or without {@code acceptLoss}, only to
+   * say how it would.
+   */
+  @Tag(50)
+  record RecoverRoot(boolean acceptLoss) implements Request<RootRecoveryPlan> {}
+
+  /**
+   * Asks a broker what it has of the root's state, beyond the caller's map and list of tokens.
+   *
+   * @param promise an era that it is to promise first. It refuses unless that is a new one
+   */
+  @Tag(51)
+  record SurveyRoot(
+      ClusterId cluster, @Nullable Era promise, long epoch, AccessList.@Nullable Version tokens)
+      implements Request<RootRemains>, BetweenBrokers {}
 
   /** Has a replica make one attempt at a leader that it can reach and the caller cannot. */
   @Tag(4)

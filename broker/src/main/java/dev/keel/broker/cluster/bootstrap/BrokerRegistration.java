@@ -37,6 +37,7 @@ public final class BrokerRegistration {
   private final GossipMessenger gossipMessenger;
   private final Consumer<Failure> onMustStop;
   private boolean registered;
+  private boolean hasBeenOnRoster;
   private boolean givenUp;
   private boolean inFlight;
   private @Nullable Failure lastWarning;
@@ -56,13 +57,18 @@ public final class BrokerRegistration {
     checkRoster();
   }
 
-  public void registerIfNeeded(boolean startedEmpty, long startEpoch) {
+  /** Since this boot began. */
+  public boolean hasBeenOnRoster() {
+    return hasBeenOnRoster;
+  }
+
+  public void registerIfNeeded(boolean empty, long startEpoch) {
     LeaderHint root = members.leaderOf(VnodeId.ROOT);
     if (!registered && !givenUp && !inFlight && root != null) {
       inFlight = true;
       connections.call(
           root.leader(),
-          new ClusterRequest.Register(members.self().broker(), startedEmpty, startEpoch),
+          new ClusterRequest.Register(members.self().broker(), empty, startEpoch),
           result -> {
             inFlight = false;
             Callback.<ClusterMap>of(mapStore::offer, this::onRefusal).complete(result);
@@ -105,5 +111,6 @@ public final class BrokerRegistration {
   private void checkRoster() {
     ClusterMap map = mapStore.current();
     registered = map != null && map.roster().contains(members.self().broker());
+    hasBeenOnRoster |= map != null && map.broker(members.self().disk()).isPresent();
   }
 }

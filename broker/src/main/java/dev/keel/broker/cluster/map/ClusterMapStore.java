@@ -3,6 +3,10 @@ package dev.keel.broker.cluster.map;
 import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Era;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.result.Failure;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.Loop;
@@ -10,6 +14,9 @@ import dev.keel.storage.space.DiskFullRetries;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +26,16 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterMapStore {
   private static final Duration SCRUB_PERIOD = Duration.ofSeconds(10);
 
+  private final DiskId self;
   private final Disk disk;
   private final Loop loop;
   private final Loop diskLoop;
   private final List<Runnable> listeners = new ArrayList<>();
   private @Nullable ClusterMap current;
   private @Nullable ClusterMap newest;
+  private Era promised;
+  private Runnable onPromise = () -> {};
+  private Consumer<Failure> onLostOrder = failure -> {};
 
   // These belong to the disk's loop.
   private final List<Runnable> awaitingSave = new ArrayList<>();
@@ -38,6 +49,8 @@ public final class ClusterMapStore {
     this.diskLoop = diskLoop;
     this.current = identity.map();
     this.newest = identity.map();
+    this.self = identity.disk();
+    this.promised = Objects.requireNonNullElse(identity.promised(), Era.FIRST);
     diskLoop.execute(() -> diskLoop.every(SCRUB_PERIOD, this::repairIfDamaged));
   }
 
@@ -60,7 +73,46 @@ public final class ClusterMapStore {
 
   /** Whether a map of this cluster and epoch would be adopted. */
   public boolean wants(ClusterId cluster, long epoch) {
-    return newest == null || (newest.id().equals(cluster) && newest.epoch() < epoch);
+    return newest == null
+        || (newest.id().equals(cluster)
+            && newest.epoch() < epoch
+            && !promised.isAfter(Era.of(epoch)));
+  }
+
+  /** No map of an era before this one is adopted. */
+  public Era promised() {
+    Era reached = Era.of(newest == null ? 0 : newest.epoch());
+    return promised.isAfter(reached) ? promised : reached;
+  }
+
+  /** Whether a recovery of the root has been begun, and its map has not come. */
+  public boolean awaitsPromisedEra() {
+    return promised.isAfter(Era.of(epoch()));
+  }
+
+  /**
+   * Promises to adopt no map of an earlier era, unless that era or a later one has been promised.
+   *
+   * @param then runs once the promise, and every map that came before it, is on disk
+   */
+  public boolean promise(Era era, Runnable then) {
+    if (!era.isAfter(promised())) {
+      return false;
+    }
+    promised = era;
+    diskLoop.execute(() -> store(identity.promising(era)));
+    afterSave(then);
+    onPromise.run();
+    return true;
+  }
+
+  public void onPromise(Runnable listener) {
+    onPromise = listener;
+  }
+
+  /** Names who is told of a map that is not adopted because of {@link LostOrders}. */
+  public void onLostOrder(Consumer<Failure> listener) {
+    onLostOrder = listener;
   }
 
   public void onChange(Runnable listener) {
@@ -69,15 +121,28 @@ public final class ClusterMapStore {
 
   /** Adopts {@code map} if it is wanted. */
   public void offer(ClusterMap map) {
-    if (wants(map.id(), map.epoch())) {
+    if (!wants(map.id(), map.epoch())) {
+      return;
+    }
+    Optional<VnodeId> diverged =
+        newest != null && Era.of(map.epoch()).isAfter(Era.of(newest.epoch()))
+            ? LostOrders.groupsIn(newest, map, self).findFirst()
+            : Optional.empty();
+    if (diverged.isPresent()) {
+      onLostOrder.accept(LostOrders.failure(diverged.get()));
+    } else {
       newest = map;
-      diskLoop.execute(() -> adopt(map));
+      diskLoop.execute(() -> store(identity.with(map)));
     }
   }
 
   /** The same, and {@code then} runs once no earlier save is outstanding. */
   public void offer(ClusterMap map, Runnable then) {
     offer(map);
+    afterSave(then);
+  }
+
+  private void afterSave(Runnable then) {
     diskLoop.execute(
         () -> {
           if (awaitingFreeSpace) {
@@ -88,8 +153,8 @@ public final class ClusterMapStore {
         });
   }
 
-  private void adopt(ClusterMap map) {
-    identity = identity.with(map);
+  private void store(DiskIdentity next) {
+    identity = next;
     if (!awaitingFreeSpace) {
       save();
     }

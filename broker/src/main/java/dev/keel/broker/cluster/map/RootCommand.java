@@ -1,6 +1,7 @@
 package dev.keel.broker.cluster.map;
 
 import dev.keel.protocol.Tag;
+import dev.keel.protocol.access.AccessList;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
@@ -46,4 +47,12 @@ public sealed interface RootCommand {
 
   @Tag(21)
   record RevokeToken(ClusterRequest.RevokeAccessToken request) implements RootCommand {}
+
+  /** Takes in what an earlier root committed, and gossip has brought since its recovery. */
+  @Tag(22)
+  record MergeTokens(AccessList.Update update) implements RootCommand {}
+
+  /** The state with which a recovered root begins. */
+  @Tag(30)
+  record Recover(ClusterMap map, AccessList tokens) implements RootCommand {}
 }

@@ -74,6 +74,9 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
           AccessListRules.create(tokens, request).map(this::setTokens);
       case RootCommand.RevokeToken(var request) ->
           AccessListRules.revoke(tokens, request).map(this::setTokens);
+      case RootCommand.MergeTokens(var update) -> Result.ok(setTokens(tokens.merge(update)));
+      case RootCommand.Recover(var recovered, var list) ->
+          setMap(recovered).map(same -> setTokens(list));
       case RootCommand.ReplaceMap(var next) ->
           next.epoch() == initializedMap().epoch() + 1
               ? replaceMap(initializedMap(), next)

@@ -109,7 +109,7 @@ public record RaftConfiguration(
     return new VoterChange(endpoints(joining), endpoints(leaving));
   }
 
-  Stream<ReplicaIncarnation> all() {
+  public Stream<ReplicaIncarnation> all() {
     return Stream.concat(voters.stream(), learners.stream());
   }
 

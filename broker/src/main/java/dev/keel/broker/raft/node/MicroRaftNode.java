@@ -19,6 +19,7 @@ import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.LoggedMove;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.Term;
@@ -40,6 +41,8 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -173,6 +176,23 @@ public final class MicroRaftNode {
   /** The records of the Raft log, from which another node can be started. */
   public List<Bytes> saveLog() {
     return store.rewrite(raft.state());
+  }
+
+  /** The entries that are not known to be committed. */
+  public Stream<Object> unappliedOperations() {
+    return LongStream.rangeClosed(commitIndex() + 1, lastEntry().getIndex())
+        .mapToObj(index -> raft.state().log().getLogEntry(index).getOperation());
+  }
+
+  /** The latest move in the log, committed or not. */
+  public Optional<LoggedMove> latestMove() {
+    Stream<ReplicaMove> uncommitted =
+        unappliedOperations()
+            .filter(RaftEntryPayload.MoveIntent.class::isInstance)
+            .map(intent -> ((RaftEntryPayload.MoveIntent) intent).move());
+    return Stream.concat(Stream.ofNullable(committedMove()), uncommitted)
+        .reduce((earlier, later) -> later.supersedes(earlier) ? later : earlier)
+        .map(move -> new LoggedMove(replicaSetView.group(), move, configuration().all().toList()));
   }
 
   public LogEnd logEnd() {

@@ -15,6 +15,7 @@ import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
+import dev.keel.protocol.cluster.RootRecoveryPlan;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cursor.DecodedCursor;
@@ -202,6 +203,14 @@ public final class ClusterAdmin {
                       Ring ring = view.map().ring();
                       new VnodeSplitSeries(session, ring, ring.vnodes(), onRemaining, done).begin();
                     })));
+  }
+
+  /**
+   * Rebuilds a root that has lost its majority for good, or without {@code acceptLoss}, only says
+   * how it would. It fails with {@code CONFLICT} if the root has a leader.
+   */
+  public CompletableFuture<RootRecoveryPlan> recoverRoot(boolean acceptLoss) {
+    return session.submit(done -> new RootRecoveryCall(session, acceptLoss, done).attempt());
   }
 
   public BrokerDrains drains() {

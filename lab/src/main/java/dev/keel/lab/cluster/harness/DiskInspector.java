@@ -16,6 +16,7 @@ import dev.keel.storage.StorageSettings;
 import dev.keel.storage.format.DamageException;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the startup checks on a copy of a broker's disk, and changes nothing. */
 final class DiskInspector {
@@ -69,11 +70,14 @@ final class DiskInspector {
   }
 
   static List<BrokerId> rosterOf(SimBroker broker) {
+    ClusterMap map = mapOf(broker);
+    return map == null ? List.of() : map.roster().stream().map(Broker::id).toList();
+  }
+
+  static @Nullable ClusterMap mapOf(SimBroker broker) {
     World world = new World(0);
     Machine table = world.addMachine("table");
     table.drive().restore(broker.machine().drive().copy());
-    ClusterMap map =
-        DataDirectory.claim(table.disk(), broker.id(), world.random()).identity().map();
-    return map == null ? List.of() : map.roster().stream().map(Broker::id).toList();
+    return DataDirectory.claim(table.disk(), broker.id(), world.random()).identity().map();
   }
 }

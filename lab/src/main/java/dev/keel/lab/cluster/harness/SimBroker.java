@@ -12,6 +12,7 @@ import dev.keel.common.ErrorCode;
 import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.cluster.Zone;
 import dev.keel.protocol.result.Failure;
@@ -219,6 +220,11 @@ public final class SimBroker {
   /** Whether the map on another broker's disk names this one. */
   public boolean isOnTheRosterOf(SimBroker other) {
     return DiskInspector.rosterOf(other).contains(id());
+  }
+
+  /** The map on its disk, which must have one. */
+  public ClusterMap savedMap() {
+    return requireNonNull(DiskInspector.mapOf(this));
   }
 
   /** Whether this broker is running, with a roster that names the other. */

@@ -35,7 +35,8 @@ public enum VnodeSplitStep {
     private boolean requested;
 
     public Optional<VnodeSplitStep> stepOf(Frame frame) {
-      if (frame instanceof Notice.Raft(var group, var message) && !group.equals(VnodeId.ROOT)) {
+      if (frame instanceof Notice.Raft(var group, var message, var era)
+          && !group.equals(VnodeId.ROOT)) {
         return stepOf(group, RaftEnvelope.CODEC.decode(message).message());
       }
       if (frame instanceof Frame.Call call) {

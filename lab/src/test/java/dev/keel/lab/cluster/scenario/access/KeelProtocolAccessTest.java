@@ -226,6 +226,7 @@ class KeelProtocolAccessTest {
             member),
         row(new Request.FindLeader(vnode, Term.NONE, List.of())),
         row(new Request.InspectRoot(), Permission.cluster(DESCRIBE)),
+        row(new Request.RecoverRoot(false), Permission.cluster(ADMIN)),
         row(new Request.SplitVnode(vnode, 0), Permission.cluster(ADMIN)),
         row(new VnodeRequest.ListTopics(vnode, Long.MIN_VALUE)),
         row(new VnodeRequest.ListGroups(vnode, Long.MIN_VALUE)),

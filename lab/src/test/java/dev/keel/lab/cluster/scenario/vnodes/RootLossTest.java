@@ -133,7 +133,8 @@ class RootLossTest {
         .world()
         .tap(
             sent -> {
-              if (Frame.CODEC.decode(sent.frame()) instanceof Notice.Raft(var group, var message)
+              if (Frame.CODEC.decode(sent.frame())
+                      instanceof Notice.Raft(var group, var message, var era)
                   && group.equals(map.ring().vnodes().getFirst().id())
                   && RaftEnvelope.CODEC.decode(message).message()
                       instanceof RaftRpc.InstallSnapshot) {
