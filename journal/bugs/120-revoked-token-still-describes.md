@@ -1,13 +1,16 @@
-# 120. A broker that is cut off goes on describing the cluster to a token that was revoked meanwhile
+# 120. A broker that was cut off went on describing the cluster to a token that was revoked meanwhile
 
 **Showed:** half a minute after the revocation, it still gave the token its view of the cluster. Promise S7 says that a revoked token stops working within seconds.
-Such a broker takes no records and [delivers none](91-revoked-in-a-minority.md). It serves its status and metrics, and lists and describes topics and groups where its side has a vnode's majority.
+It served its status and metrics too, and described topics and groups where its side had a vnode's majority.
 
-**Cause:** revocations come by gossip, and the broker hears none.
+**Cause:** revocations come by gossip, and the broker heard none. The mirror case was open too: a minority with the root's majority confirmed a revocation that the serving brokers could not hear.
 
-**Open:** it cannot tell a revoked token from a good one, so the only fix is to refuse all but the bootstrap token while it is out of touch. That would blind the console, `keel cluster status` and Prometheus in just the outage
-in which they are needed, and break promise S8, that tokens work after a power cut and without the root's majority. It was not tried.
+**Fix:** a revocation is accepted only outside a minority, and a broker serves a revocable token only outside one (`Authenticator.doubtAbout`), on every protocol. It refuses too while its proof of a majority has expired, and from
+its start until it has its cluster's view. Members' heartbeats still count. The bootstrap token cannot be revoked, and always works.
 
-**Test:** `TokenRevocationTest.noBrokerDescribesItsClusterToARevokedToken`, expected to fail. Its control has no cut.
+Promise S8, that tokens work without the root's majority and after a power cut, holds wherever the brokers are no minority, which is wherever records can be written. A lone broker cannot tell dead peers from unreachable
+ones that have revoked a token, so there one promise must yield, and it is S8.
 
-**Cost:** none.
+**Test:** `TokenRevocationTest`: `noBrokerDescribesItsClusterToARevokedToken`, and the four after it.
+
+**Cost:** in a minority, the console, `keel cluster status` and `/metrics` need the bootstrap token, and nothing can be revoked. Prometheus then reports the broker as not scraped. A client whose seeds are all in a minority learns no routes from them.

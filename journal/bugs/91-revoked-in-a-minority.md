@@ -4,7 +4,7 @@
 
 **Cause:** Revocations come by gossip, and a broker that heard none went on serving its copies to readers that knew their locations.
 
-**Fix:** With access tokens, a broker ends every stream once it is in a minority. It opens none then, or while its proof of a majority has expired. It still describes topics and groups to such a token, since operators need that in an outage.
+**Fix:** With access tokens, a broker ends every stream once it is in a minority. It opens none then, or while its proof of a majority has expired. That it still described the cluster is [bug 120](120-revoked-token-still-describes.md).
 
 **Test:** `TokenRevocationTest.aBrokerThatIsCutOffDeliversNoRecordsToATokenThatMayHaveBeenRevoked`.
 

@@ -110,6 +110,7 @@ public final class BrokerNode {
         new Membership.Addresses(
             settings.advertised(), settings.http(), settings.seeds(), settings.zone());
     var proof = new MajorityProof();
+    authenticator.doubtTokensWhen(() -> whyTokensAreInDoubt(proof));
     var accessList = new AccessListStore(authenticator, controlLoop, disk, diskLoop);
     control =
         new LoopLocal<>(
@@ -273,6 +274,14 @@ public final class BrokerNode {
   private void quarantine(String reason) {
     directory.quarantine(reason);
     controlLoop.execute(supervisor::restart);
+  }
+
+  /** Revocations come by gossip, and are accepted only on the side that is no minority. */
+  private @Nullable Failure whyTokensAreInDoubt(MajorityProof proof) {
+    if (inMinority) {
+      return Authenticator.IN_MINORITY;
+    }
+    return map == null || proof.hasExpired(dataLoop.nanoTime()) ? Authenticator.OUT_OF_TOUCH : null;
   }
 
   private void publishViewToDataPlane(ClusterView view) {

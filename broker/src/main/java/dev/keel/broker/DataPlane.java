@@ -65,11 +65,6 @@ final class DataPlane implements RpcHandler {
   private static final Failure STARTING =
       Failure.refused(ErrorCode.UNAVAILABLE, "The broker has not found its cluster yet.");
 
-  private static final Failure OUT_OF_TOUCH =
-      Failure.refused(
-          ErrorCode.UNAVAILABLE,
-          "The broker is out of touch with its cluster, and may not know that a token is revoked.");
-
   /** The bytes of produce requests admitted in one turn, including a fixed overhead per batch. */
   private static final int TURN_BYTES = 4 << 20;
 
@@ -178,7 +173,7 @@ final class DataPlane implements RpcHandler {
     if (next.inMinority()) {
       writers.abandonUnderReplicated();
       if (enforcer != null) {
-        subscriptions.endAll(OUT_OF_TOUCH);
+        subscriptions.endAll(Authenticator.OUT_OF_TOUCH);
       }
     }
   }
@@ -205,7 +200,7 @@ final class DataPlane implements RpcHandler {
       case Notice.Subscribe early when view == null ->
           caller.tell(new Notice.End(early.stream(), STARTING));
       case Notice.Subscribe unsure when mayHaveMissedRevocations() ->
-          caller.tell(new Notice.End(unsure.stream(), OUT_OF_TOUCH));
+          caller.tell(new Notice.End(unsure.stream(), Authenticator.OUT_OF_TOUCH));
       case Notice.Subscribe subscribe ->
           subscriptions.subscribe(
               caller,

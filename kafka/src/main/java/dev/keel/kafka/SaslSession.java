@@ -60,9 +60,13 @@ final class SaslSession {
 
   /** Throws unless a request of this kind may be served now. */
   void admit(ApiKeys key) {
-    if (!BEFORE_AUTHENTICATION.contains(key) && caller().isRevoked()) {
+    if (BEFORE_AUTHENTICATION.contains(key)) {
+      return;
+    }
+    if (caller().isRevoked()) {
       throw Principal.REVOKED.toException();
     }
+    authenticator.requireNoDoubtAbout(caller());
   }
 
   boolean awaitsBareFrame() {

@@ -121,6 +121,10 @@ public final class AccessEnforcer implements RpcHandler {
       ServerConnection caller, Principal principal, Request<R> sent, Callback<R> done) {
     Request<R> request = ProducerOwnership.apply(principal.owner(), sent);
     Failure refusal = rights.of(request).enforce(principal);
+    // A heartbeat tells its sender nothing new, and refusing it could expire a good member.
+    if (refusal == null && !(request instanceof Request.Heartbeat)) {
+      refusal = authenticator.doubtAbout(principal);
+    }
     if (refusal != null) {
       done.fail(refusal);
       return;

@@ -326,6 +326,9 @@ public final class Membership {
       case ClusterRequest.SetDeparture order -> mapWriter.setDeparture(order, order.replyTo(done));
       case ClusterRequest.CreateAccessToken create ->
           mapWriter.createToken(create, create.replyTo(done));
+      // The brokers that go on serving would not hear of it.
+      case ClusterRequest.RevokeAccessToken unheard when minorityDetector.inMinority() ->
+          done.fail(Failure.MINORITY);
       case ClusterRequest.RevokeAccessToken revoke ->
           mapWriter.revokeToken(revoke, revoke.replyTo(done));
       case ClusterRequest.ListAccessTokens list ->

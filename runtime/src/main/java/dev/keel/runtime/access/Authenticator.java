@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,17 @@ public final class Authenticator {
           ErrorCode.UNAVAILABLE,
           "The broker has not heard of that access token yet: if this lasts, the token is of another cluster.");
 
+  /** The broker cannot tell a good token from one that was revoked beyond a partition. */
+  public static final Failure IN_MINORITY =
+      Failure.refused(
+          ErrorCode.MINORITY,
+          "The broker can reach fewer than half of the cluster's brokers, and so may have missed a revocation: try the others, or use the bootstrap token.");
+
+  public static final Failure OUT_OF_TOUCH =
+      Failure.refused(
+          ErrorCode.UNAVAILABLE,
+          "The broker is out of touch with its cluster, and may not know that a token is revoked.");
+
   private static final List<AccessRule> ALL_RIGHTS =
       List.of(
           AccessRule.topics(Right.PRODUCE, "*"),
@@ -48,6 +60,7 @@ public final class Authenticator {
   private final List<TokenState> operators;
   private final List<TokenState> gateways;
   private final Principal anyone = new Principal(unrestricted("(anyone)", Bytes.EMPTY), "", false);
+  private volatile Supplier<@Nullable Failure> doubt = () -> null;
   private volatile Known known = new Known(AccessList.EMPTY, Map.of());
 
   /**
@@ -91,7 +104,7 @@ public final class Authenticator {
    * As {@link #identify}, for a secret in its text form.
    *
    * @throws KeelException with {@code UNAUTHENTICATED}, or {@code UNAVAILABLE} for a token that is
-   *     newer than this broker's list
+   *     newer than this broker's list; or the {@link #doubtAbout doubt} about it
    */
   public Principal authenticate(@Nullable String secret, String origin) {
     AccessSecret parsed;
@@ -102,7 +115,10 @@ public final class Authenticator {
       throw malformed;
     }
     return switch (identify(parsed, origin)) {
-      case Result.Ok<Principal>(var principal) -> principal;
+      case Result.Ok<Principal>(var principal) -> {
+        requireNoDoubtAbout(principal);
+        yield principal;
+      }
       case Result.Failed<Principal>(var failure) -> throw failure.toException();
     };
   }
@@ -142,6 +158,24 @@ public final class Authenticator {
         });
   }
 
+  /** {@code reason} says why this broker may have missed a revocation, if it may, on any thread. */
+  public void doubtTokensWhen(Supplier<@Nullable Failure> reason) {
+    doubt = reason;
+  }
+
+  /** Why a caller must not be served now, whatever its rights. Null if it may be. */
+  public @Nullable Failure doubtAbout(Principal caller) {
+    return caller.isRevocable() ? doubt.get() : null;
+  }
+
+  /** Throws the {@link #doubtAbout doubt}, if there is one. */
+  public void requireNoDoubtAbout(Principal caller) {
+    Failure refusal = doubtAbout(caller);
+    if (refusal != null) {
+      throw refusal.toException();
+    }
+  }
+
   /** Whether {@link #identify} would succeed. It logs nothing. */
   public boolean accepts(@Nullable AccessSecret secret) {
     return !isEnabled() || (secret != null && find(secret, "") instanceof Result.Ok);
@@ -175,6 +209,6 @@ public final class Authenticator {
 
   private static TokenState unrestricted(String name, Bytes hash) {
     return new TokenState(
-        name, name.equals(BOOTSTRAP) ? name : null, ALL_RIGHTS, AccessPolicy.NO_QUOTA, hash);
+        name, name.equals(BOOTSTRAP) ? name : null, ALL_RIGHTS, AccessPolicy.NO_QUOTA, hash, false);
   }
 }

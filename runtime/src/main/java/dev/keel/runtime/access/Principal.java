@@ -37,6 +37,11 @@ public final class Principal {
     return state.owner();
   }
 
+  /** A bootstrap token is not. */
+  boolean isRevocable() {
+    return state.isRevocable();
+  }
+
   public boolean isRevoked() {
     return state.isRevoked();
   }

@@ -15,6 +15,7 @@ final class TokenState {
   private final @Nullable String owner;
   private final List<AccessRule> rules;
   private final Bytes hash;
+  private final boolean revocable;
   private final ByteQuota produceQuota;
   private final ByteQuota consumeQuota;
   private final Map<Object, Runnable> revocationListeners = new LinkedHashMap<>();
@@ -26,7 +27,8 @@ final class TokenState {
         token.policy().ownerOrName(),
         token.policy().rules(),
         token.policy().bytesPerSecond(),
-        token.hash());
+        token.hash(),
+        true);
   }
 
   TokenState(
@@ -34,11 +36,13 @@ final class TokenState {
       @Nullable String owner,
       List<AccessRule> rules,
       long bytesPerSecond,
-      Bytes hash) {
+      Bytes hash,
+      boolean revocable) {
     this.name = name;
     this.owner = owner;
     this.rules = rules;
     this.hash = hash;
+    this.revocable = revocable;
     this.produceQuota = new ByteQuota(bytesPerSecond);
     this.consumeQuota = new ByteQuota(bytesPerSecond);
   }
@@ -65,6 +69,10 @@ final class TokenState {
 
   boolean hasHash(Bytes other) {
     return MessageDigest.isEqual(hash.toArray(), other.toArray());
+  }
+
+  boolean isRevocable() {
+    return revocable;
   }
 
   boolean isRevoked() {

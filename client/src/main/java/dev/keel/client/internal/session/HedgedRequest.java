@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class HedgedRequest<R> {
 
   private static final int MOST_IN_FLIGHT = 2;
+  private static final List<Failure> ABOUT_THE_TOKEN =
+      List.of(Authenticator.NOT_KNOWN_YET, Authenticator.IN_MINORITY, Authenticator.OUT_OF_TOUCH);
 
   /**
    * @param abandon frees what the attempt holds. It may still be answered
@@ -80,8 +82,7 @@ final class HedgedRequest<R> {
     if (!(result instanceof Result.Failed<R>(var failure))) {
       finish(result);
     } else if (inFlight.remove(attempt)) {
-      reason =
-          failure.isTransient() && !failure.equals(Authenticator.NOT_KNOWN_YET) ? reason : failure;
+      reason = failure.isTransient() && !ABOUT_THE_TOKEN.contains(failure) ? reason : failure;
       attemptNext();
     }
   }

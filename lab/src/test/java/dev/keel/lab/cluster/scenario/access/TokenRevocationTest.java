@@ -1,5 +1,6 @@
 package dev.keel.lab.cluster.scenario.access;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.Delivery;
@@ -24,12 +25,12 @@ import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.runtime.Plane;
-import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,16 +139,10 @@ class TokenRevocationTest {
 
   @ParameterizedTest(name = "cut off: {0}")
   @ValueSource(booleans = {false, true})
-  @ExpectedToFail(bug = 120, with = "half a minute after the revocation", cases = 2)
   void noBrokerDescribesItsClusterToARevokedToken(boolean cutOff) {
     SimBroker lone = cluster.othersThan(secured.rootLeader()).getFirst();
     if (cutOff) {
-      cluster
-          .world()
-          .partition(
-              List.of(lone.machine()),
-              cluster.othersThan(lone).stream().map(SimBroker::machine).toList());
-      cluster.runFor(Duration.ofSeconds(6));
+      cutOff(List.of(lone));
     }
 
     secured.revoke("leaked");
@@ -156,6 +151,56 @@ class TokenRevocationTest {
     assertThat(secured.answerOf(lone, leaked))
         .as("the refusal, half a minute after the revocation")
         .isNotNull();
+  }
+
+  @Test
+  void aBrokerThatIsCutOffServesTheBootstrapTokenAndTheOthersOnceItIsBack() {
+    SimBroker lone = cluster.othersThan(secured.rootLeader()).getFirst();
+    var open = new TokenConnection(cluster, lone, Plane.CLIENTS, kept);
+    assertThat(open.call(new ClusterRequest.View())).isNull();
+
+    cutOff(List.of(lone));
+    assertThat(open.call(new ClusterRequest.View())).isEqualTo(ErrorCode.MINORITY);
+    assertThat(secured.answerOf(lone, requireNonNull(cluster.bootstrapToken()).reveal())).isNull();
+
+    cluster.world().heal();
+    cluster.runFor(SecuredCluster.SPREAD);
+    assertThat(open.call(new ClusterRequest.View())).isNull();
+  }
+
+  @Test
+  void aBrokerThatRestartsOutOfReachNeverServesATokenThatWasRevokedMeanwhile() {
+    SimBroker absent = cluster.othersThan(secured.rootLeader()).getFirst();
+    absent.machine().kill();
+    secured.revoke("leaked");
+    cutOff(List.of(absent));
+
+    absent.start();
+
+    for (int i = 0; i < 60; i++) {
+      assertThat(secured.answerOf(absent, leaked)).isNotNull();
+      cluster.runFor(Duration.ofMillis(250));
+    }
+  }
+
+  @Test
+  void aMinorityWithTheRootsMajorityConfirmsNoRevocationThatTheOthersCannotHear() {
+    cutOff(rootReplicasWithLeaderFirst().subList(0, 3));
+
+    var revocation = secured.tokens().revoke("leaked");
+
+    assertThat(cluster.awaitFailure(revocation).isTransient()).isTrue();
+  }
+
+  @Test
+  void tokensWorkAmongMostBrokersWithoutTheRootsMajority() {
+    List<SimBroker> dead = rootReplicasWithLeaderFirst().subList(0, 3);
+    dead.forEach(broker -> broker.machine().kill());
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.brokers())
+        .filteredOn(broker -> !dead.contains(broker))
+        .allSatisfy(broker -> assertThat(secured.answerOf(broker, kept)).isNull());
   }
 
   @Test
@@ -255,6 +300,27 @@ class TokenRevocationTest {
       assertThat(secured.answerOf(broker, secrets.getLast())).isNull();
     }
     assertThat(cluster.await(secured.tokens().list())).hasSize(31);
+  }
+
+  private List<SimBroker> rootReplicasWithLeaderFirst() {
+    return Stream.concat(
+            Stream.of(secured.rootLeader()),
+            cluster.await(cluster.admin().freshView()).map().root().disks().stream()
+                .map(cluster::withDisk))
+        .distinct()
+        .toList();
+  }
+
+  private void cutOff(List<SimBroker> side) {
+    cluster
+        .world()
+        .partition(
+            side.stream().map(SimBroker::machine).toList(),
+            cluster.brokers().stream()
+                .filter(broker -> !side.contains(broker))
+                .map(SimBroker::machine)
+                .toList());
+    cluster.runFor(Duration.ofSeconds(6));
   }
 
   private void assertOnlyLeakedIsRevokedAt(SimBroker broker) {
