@@ -43,8 +43,8 @@ class HugeCursorTest {
   private static final GroupName GROUP = new GroupName("billing");
   private static final int MOST_STEPS = 16_384;
 
-  /** Positions this high take the most bytes. */
-  private static final long FAR = 1L << 62;
+  /** About as far as one commit can go on a signed end. High positions take the most bytes. */
+  private static final long FAR = Segment.MAX_RECORDS / 2;
 
   private final SimCluster cluster = new SimCluster(1, 3, StorageSettings.DEFAULT);
   private final RawClient probe = new RawClient(cluster);
