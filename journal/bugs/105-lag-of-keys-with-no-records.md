@@ -1,11 +1,12 @@
-# 105. A group that has committed every record can have a lag above zero
+# 105. A group that had committed every record could have a lag above zero
 
-**Showed:** After a split, one member's keys had no record in the parent's segment, so it never committed. The lag stayed at 1.
+**Showed:** After a split, one member's keys had no record in the parent's segment, so it never committed. The lag stayed at 1, and its age grew.
 
 **Cause:** For a segment that a cursor has passed with only some keys, the lag is the other keys' share of its records.
 
-**Open:** No fix was tried. An exact figure needs a scan of the segment at each measurement, and a commit on the member's behalf would move a cursor that its holder has not committed. A member that commits its empty deliveries too does not meet this.
+**Fix:** A measurement first moves its copy of the cursor to the next record of those keys, which a replica scans for (`FirstRecordSearch`). It scans about 16 MiB at most, and the next measurement goes on from there.
+Until the search has ended the lag is marked as estimated. Behind a real record, the count in such a segment is still a share.
 
-**Test:** `CommittedCursorLimitsTest` is expected to fail.
+**Test:** `CommittedCursorLimitsTest`.
 
-**Cost:** None.
+**Cost:** A new request between brokers, and a read of 16 KiB for each such segment in a measurement.

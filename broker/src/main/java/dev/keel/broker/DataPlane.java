@@ -13,6 +13,7 @@ import dev.keel.broker.monitoring.TrafficMetrics;
 import dev.keel.broker.segment.CopyAuditor;
 import dev.keel.broker.segment.DamageReporter;
 import dev.keel.broker.segment.DataContext;
+import dev.keel.broker.segment.FirstRecordScan;
 import dev.keel.broker.segment.LastRecordScan;
 import dev.keel.broker.segment.ReplicaRequestHandler;
 import dev.keel.broker.segment.SegmentWriters;
@@ -279,6 +280,7 @@ final class DataPlane implements RpcHandler {
           get.replyTo(done).ok(new DataRequest.GetCopyEnd.End(store.end(get.segment())));
       case Seek seek -> replicaHandler.seek(seek, seek.replyTo(done));
       case DataRequest.FindLastRecords find -> LastRecordScan.run(store, find, find.replyTo(done));
+      case DataRequest.FindFirstRecord find -> FirstRecordScan.run(store, find, find.replyTo(done));
       case DataRequest.ReadClock read ->
           read.replyTo(done).ok(new DataRequest.ReadClock.Time(loop.wallMillis()));
     }

@@ -8,7 +8,8 @@ import dev.keel.common.Cursor;
  * @param committed the committed cursor, from which a reader or another group may start
  * @param lagRecords how many records lie ahead of the committed cursor
  * @param lagMillis the age of the oldest of those records
- * @param lagEstimated a range is offline, and may have records that were not counted
+ * @param lagEstimated a range is offline, and may have records that were not counted; or a long
+ *     history is still being searched
  */
 public record GroupInfo(
     String name,

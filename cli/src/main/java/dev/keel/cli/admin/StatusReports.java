@@ -201,7 +201,7 @@ final class StatusReports {
                 ResultPrinter.count(lag.records(), "record")
                     + ", "
                     + HumanUnit.MILLIS.format(lag.millis())
-                    + (lag.estimated() ? " (estimated: a range is offline)" : ""))
+                    + (lag.estimated() ? " (estimated)" : ""))
             .row("Committed", status.committed());
     TextTable members = new TextTable().row("MEMBER", "TOPIC", "KEYS", "HANDING OVER");
     for (Member member : group.members()) {

@@ -90,7 +90,7 @@ function stallNotice({ lag, members }, stalledMs) {
 function groupStats({ lag, members, topics, coordinator, term, generation }) {
   return [
     stat("Lag", lag.records ? duration(1000 * lag.seconds) : "none", "oldest uncommitted record"),
-    stat("Records behind", count(lag.records), lag.estimated ? "estimated: a range is offline" : "beyond the committed cursor"),
+    stat("Records behind", count(lag.records), lag.estimated ? "estimated" : "beyond the committed cursor"),
     stat("Members", count(members.length), `generation ${count(generation)}`),
     stat("Coordinator", brokerLink(coordinator), `term ${count(term)}`),
     stat(

@@ -195,6 +195,17 @@ public sealed interface DataRequest<R> extends Request<R> {
   }
 
   /**
+   * Scans about {@code maxBytes} of the batches before {@code until}, for a record that is ahead of
+   * some keys' positions.
+   */
+  @Tag(117)
+  record FindFirstRecord(SegmentId segment, StepFunction from, long until, int maxBytes)
+      implements DataRequest<FindFirstRecord.Found>, BetweenBrokers {
+    /** The position of the first such record, or else where the scan stopped. */
+    public record Found(long position, boolean isRecord) {}
+  }
+
+  /**
    * Has a writer ask the coordinator again, before it sends these groups' members anything more.
    */
   @Tag(116)

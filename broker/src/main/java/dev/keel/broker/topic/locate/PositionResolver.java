@@ -40,11 +40,16 @@ public final class PositionResolver {
   private final TopicContext context;
   private final SegmentOpener opener;
   private final SegmentLocator locator;
+  private final FirstRecordSearch firstRecords;
 
   public PositionResolver(TopicContext context, SegmentOpener opener, SegmentLocator locator) {
     this.context = context;
     this.opener = opener;
     this.locator = locator;
+    this.firstRecords =
+        new FirstRecordSearch(
+            (topic, location, request, done) ->
+                askReplicas(atSurvivorsIfOffline(topic, location), request, done));
   }
 
   public void resolve(Topic topic, StartPosition start, Callback<ResolvedStart> done) {
@@ -99,7 +104,7 @@ public final class PositionResolver {
 
   /** An offline range has no writer, so its lag is estimated from the copy that survives. */
   public void lag(Topic topic, StepFunction cursor, Callback<Lag> done) {
-    boolean estimated = topic.hasOfflineRange(context.map());
+    boolean offline = topic.hasOfflineRange(context.map());
     ends(
         topic,
         (range, found) -> {
@@ -109,7 +114,15 @@ public final class PositionResolver {
             acknowledgedEnd(topic, range, Long.MIN_VALUE, found);
           }
         },
-        done.delegateFailure(tail -> lag(topic, cursor, tail, estimated, done)));
+        done.delegateFailure(
+            tail ->
+                firstRecords.run(
+                    topic,
+                    topic.skipMissing(cursor),
+                    tail,
+                    done.delegateFailure(
+                        found ->
+                            lag(topic, found.from(), tail, offline || !found.complete(), done)))));
   }
 
   private void lag(

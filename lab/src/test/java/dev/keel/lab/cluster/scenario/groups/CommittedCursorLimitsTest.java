@@ -16,21 +16,29 @@ import dev.keel.protocol.cursor.SignedEnd;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.Lag;
+import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.GroupRequest.Commit;
-import dev.keel.simulator.testing.ExpectedToFail;
+import dev.keel.protocol.wire.TopicRequest.MeasureLag;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The coordinator sees positions and not records, so it can misjudge a committed cursor. */
+/**
+ * The coordinator sees positions and not records, so a committed cursor is judged by those who have
+ * them.
+ */
 class CommittedCursorLimitsTest {
   private static final GroupName GROUP = new GroupName("billing");
   private static final List<String> TOPICS = List.of("arrivals");
@@ -74,7 +82,6 @@ class CommittedCursorLimitsTest {
 
   @ParameterizedTest(name = "empty deliveries are committed: {0}")
   @ValueSource(booleans = {true, false})
-  @ExpectedToFail(bug = 105, with = "lag", cases = 2)
   void aGroupThatHasCommittedEveryRecordHasNoLag(boolean commitsEmpty) {
     cluster.publish("arrivals", "a1", "a2");
     cluster.await(cluster.admin().split("arrivals", Bytes.EMPTY));
@@ -94,6 +101,43 @@ class CommittedCursorLimitsTest {
 
     var lag = cluster.await(cluster.admin().describeGroup("billing")).lag();
     assertThat(lag.records()).as("lag").isZero();
+  }
+
+  @ParameterizedTest(name = "records of the other keys: {0}")
+  @ValueSource(ints = {0, 1})
+  void aLongHistoryOfOtherKeysIsSearchedOverSeveralMeasurements(int others) {
+    KeyRange busy =
+        KeyRange.ALL.halves().stream()
+            .filter(half -> half.contains(hashOf("a")))
+            .findFirst()
+            .orElseThrow();
+    String otherKey =
+        Stream.of("b", "c", "d", "e", "f")
+            .filter(key -> !busy.contains(hashOf(key)))
+            .findFirst()
+            .orElseThrow();
+    for (int i = 0; i < 100; i++) {
+      cluster.publish("arrivals", "a" + "x".repeat(300_000));
+    }
+    Collections.nCopies(others, otherKey).forEach(key -> cluster.publish("arrivals", key));
+    cluster.await(cluster.admin().split("arrivals", Bytes.EMPTY));
+    var request =
+        new MeasureLag(
+            new TopicName("arrivals"),
+            topic,
+            StepFunction.over(busy, 100 + others).max(StepFunction.ZERO));
+    RawClient probe = new RawClient(cluster);
+    Supplier<Lag> measure = () -> cluster.await(probe.send(cluster.leaderFor("arrivals"), request));
+
+    assertThat(measure.get().estimated()).isTrue();
+    Lag lag = measure.get();
+
+    assertThat(lag.estimated()).isFalse();
+    assertThat(lag.records()).isEqualTo(others);
+  }
+
+  private static long hashOf(String key) {
+    return KeyRange.hash(Bytes.utf8(key));
   }
 
   private CompletableFuture<Done> commit(Assignment member, long position, SignedEnd... ends) {
