@@ -6,6 +6,6 @@
 
 **Fix:** A client's frame has at most 32,768 elements, and a look-up keeps 1,024 suspects. Suspects and steps count in a request's weight. Heartbeats have a fair queue of their own, and a client sends 8,192 at a time. `KeySet.select` searches for the steps that it keeps.
 
-**Test:** `FrameLimitTest` and `ClientInputTest` show the limits. The flood itself was run by hand.
+**Test:** `FrameLimitTest` and `ClientInputTest` show the limits, `RequestWeightTest` the weights, and `ManyHeartbeatsTest` the queue and the splitting. The flood of suspects was run by hand.
 
 **Cost:** a cursor may name about 32,000 topics.
