@@ -70,7 +70,8 @@ class Disasters:
                 self.complaints.append("A topic was revived before its replicas were lost.")
             time.sleep(LOST_AFTER + 3)
             for topic in self.topics:
-                self.insist("topic", "revive", topic, "--accept-loss")
+                if cluster.http(survivor, "GET", f"/v1/topics/{topic}").get("offline") or topic == TOPIC:
+                    self.insist("topic", "revive", topic, "--accept-loss")
             time.sleep(seconds)
             for broker in pair:
                 cluster.launch(broker)

@@ -59,7 +59,7 @@ class Faults:
         names = self.clients.running()
         with self.disturbing():
             for name in names:
-                self.cluster.throttle(name, [1000, 256, 2000][turn % 3])
+                self.cluster.throttle(name, [256, 1000, 2000][turn % 3])
             time.sleep(2 * seconds)
             for name in names:
                 self.cluster.throttle(name, None)
