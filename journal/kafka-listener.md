@@ -7,7 +7,7 @@ Since [bug 3](bugs/03-kafka-gap-loses-records.md) the topic's vnode checks for g
 **No state of its own.** A Kafka producer id and epoch become the name of a Keel producer, and Kafka's sequence numbers become its numbers. The writers then deduplicate as for any named producer.
 Producer ids are random, so nothing allocates them. Kafka's numbers wrap at 2^31, after which every record would pass for a duplicate, so the listener refuses that batch with the error that starts a new epoch.
 
-**The leader is always node 0.** A writer sees only its own range's records, so it cannot detect a gap in a producer's numbers, and it drops whatever lies below the highest.
+**The leader was always node 0,** until [bug 125](bugs/125-node-0-flips.md). A writer sees only its own range's records, so it cannot detect a gap in a producer's numbers, and it drops whatever lies below the highest.
 A later batch must therefore never overtake an earlier one. Within a connection the listener checks the numbers, and closes after any failure. Across connections it relies on the client
 resending from its first unacknowledged batch. With a node id for each broker that would not hold: after a change of leader, the Java producer sends new batches to the new leader
 while old ones are in flight. So every listener says that node 0 leads, and that it is node 0 itself. The client keeps one connection to a node, and fails its batches in order before it opens another.
@@ -18,7 +18,7 @@ In `KafkaFailoverIT` it came back to an old connection with later numbers, and t
 
 **One partition, by default.** More would each take a name in every range, and make batches smaller, and Keel spreads the keys anyway.
 
-**Seeds are a flag.** A producer needs somewhere to ask when its listener fails. Listing all 400 brokers would put them in every metadata response, and their addresses in gossip.
+**Few seeds.** A producer needs somewhere to ask when its listener fails. Listing all 400 brokers would put them in every metadata response, and librdkafka starts a thread for each.
 
 **Bad input must not exhaust the heap**, since the broker would exit. Kafka's classes parse the messages, but `BoundedRequestReader` counts their fields,
 and `BoundedDecompression` and `BatchDecoder` check each claimed size before anything is allocated.

@@ -6,7 +6,10 @@
 
 **Fix:** A broker that has heard no other for a second says so in its gRPC health, and disconnects the Kafka producers that wait for it (`IsolationDetector`). Its Kafka metadata then names another listener; without that, librdkafka dialled it for up to 10 s. While a call waits, Python's and Node's `Watchdog` checks the broker's health. If that fails, the broker races two others for an answer on a new connection. Only a clear loser is left, so a slow link, on which all are slow, cancels nothing. On three real brokers, all six kinds of client then waited 0.9 to 1.2 s at both faults, and both Kafka producers at most 1.4 s over nine cuts.
 
-**Open:** Kafka's producers at a *frozen* listener. It can do nothing, and the producer heeds no other until its own timeout has passed. Only a change of the leader's id, seen at a metadata refresh, would move it sooner, and that comes every five minutes.
+**Open:** Kafka's producers at a listener that is *frozen*, or that they cannot reach, if their timeouts are long. Since [bug 125](125-node-0-flips.md) the others name a live leader within a second, so a producer no longer dials the frozen one again and again.
+With the check's timeouts of 3 s, the longest wait fell from 13.2 s to 5.1 s, and was mostly 3.1 s in Java and 4.0 s in librdkafka, which looks at its timeouts once a second.
+What remains no broker can shorten. A batch in flight is resent only when its connection ends or its timeout passes, and later batches must wait for it. A frozen machine ends no connection, and no message from another broker makes a producer give one up.
+With the [documented settings](../../docs/from-kafka.md#producers), in a copy of the check, both producers waited at most 1.2 s over three pauses and three isolations. The defaults are 30 s and 60 s.
 
 **Test:** `IsolationTest`, `CutOffListenerIT`, and the failover tests of `test_progress.py` and `progress.test.js`. `FrozenListenerIT` shows what is open.
 

@@ -75,7 +75,7 @@ public final class BrokerNode {
   private final LoopLocal<ControlPlane> control;
   private final LoopLocal<DataPlane> data;
   private final HealthMonitor healthMonitor;
-  private volatile @Nullable ClusterMap map;
+  private volatile @Nullable ClusterView view;
   private volatile boolean onRoster;
   private volatile boolean inMinority;
   private volatile boolean stopping;
@@ -108,7 +108,11 @@ public final class BrokerNode {
             new WatermarkTracker.LoopProgress(dataLoop, storage.segments()::journalUnits));
     var addresses =
         new Membership.Addresses(
-            settings.advertised(), settings.http(), settings.seeds(), settings.zone());
+            settings.advertised(),
+            settings.http(),
+            settings.seeds(),
+            settings.zone(),
+            settings.kafka());
     var proof = new MajorityProof();
     authenticator.doubtTokensWhen(() -> whyTokensAreInDoubt(proof));
     var accessList = new AccessListStore(authenticator, controlLoop, disk, diskLoop);
@@ -209,7 +213,12 @@ public final class BrokerNode {
 
   /** The cluster map that this broker has now, if any. Any thread may call this. */
   public Optional<ClusterMap> map() {
-    return Optional.ofNullable(map);
+    return view().map(ClusterView::map);
+  }
+
+  /** Any thread may call this. */
+  public Optional<ClusterView> view() {
+    return Optional.ofNullable(view);
   }
 
   private void announceCondition(BrokerCondition condition) {
@@ -242,7 +251,7 @@ public final class BrokerNode {
     if (stopping) {
       return Optional.of(STOPPING);
     }
-    if (map == null) {
+    if (view == null) {
       return Optional.of(NO_VIEW);
     }
     if (inMinority) {
@@ -281,12 +290,14 @@ public final class BrokerNode {
     if (inMinority) {
       return Authenticator.IN_MINORITY;
     }
-    return map == null || proof.hasExpired(dataLoop.nanoTime()) ? Authenticator.OUT_OF_TOUCH : null;
+    return view == null || proof.hasExpired(dataLoop.nanoTime())
+        ? Authenticator.OUT_OF_TOUCH
+        : null;
   }
 
   private void publishViewToDataPlane(ClusterView view) {
     inMinority = view.inMinority();
-    map = view.map();
+    this.view = view;
     onRoster = view.map().broker(directory.identity().disk()).isPresent();
     dataLoop.execute(() -> data.get().update(view));
   }

@@ -3,6 +3,7 @@ package dev.keel.broker;
 import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.KafkaEndpoint;
 import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.cluster.Zone;
 import dev.keel.storage.StorageSettings;
@@ -29,4 +30,31 @@ public record BrokerSettings(
     Duration lostAfter,
     StorageSettings storage,
     MetadataSettings metadata,
-    VersionRange featureLevels) {}
+    VersionRange featureLevels,
+    @Nullable KafkaEndpoint kafka) {
+  /** For a broker with no Kafka listener. */
+  public BrokerSettings(
+      BrokerId id,
+      @Nullable Zone zone,
+      Address listen,
+      Address advertised,
+      Address http,
+      List<Address> seeds,
+      Duration lostAfter,
+      StorageSettings storage,
+      MetadataSettings metadata,
+      VersionRange featureLevels) {
+    this(
+        id,
+        zone,
+        listen,
+        advertised,
+        http,
+        seeds,
+        lostAfter,
+        storage,
+        metadata,
+        featureLevels,
+        null);
+  }
+}

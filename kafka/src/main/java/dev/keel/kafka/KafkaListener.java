@@ -3,6 +3,7 @@ package dev.keel.kafka;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.gateway.http.BearerTokens;
 import dev.keel.gateway.http.MemoryBudget;
+import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.runtime.access.Authenticator;
 import dev.keel.runtime.real.ConnectionLimiter;
 import dev.keel.runtime.real.ReadThrottle;
@@ -19,7 +20,9 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves Kafka's producers on one thread of its own, which never blocks. */
@@ -44,11 +47,13 @@ public final class KafkaListener {
       KafkaListenerSettings settings,
       InternalClient client,
       Authenticator authenticator,
+      Supplier<Optional<ClusterView>> view,
       BooleanSupplier inMinority) {
     this.authenticator = authenticator;
     this.client = client;
     this.inMinority = inMinority;
-    this.metadata = new MetadataResponder(settings, client.admin(), inMinority);
+    this.metadata =
+        new MetadataResponder(new ListenerDirectory(settings, view, inMinority), client.admin());
   }
 
   /**
@@ -56,7 +61,8 @@ public final class KafkaListener {
    *
    * @param tls null for plaintext
    * @param authenticator checks each caller, since the client has every right
-   * @param inMinority whether the broker that this listener belongs to is in a minority
+   * @param view that of the broker that this listener belongs to
+   * @param inMinority whether that broker is in a minority
    * @throws UncheckedIOException if it cannot listen at that address
    */
   public static void start(
@@ -64,11 +70,12 @@ public final class KafkaListener {
       @Nullable SslContext tls,
       InternalClient client,
       Authenticator authenticator,
+      Supplier<Optional<ClusterView>> view,
       BooleanSupplier inMinority) {
     EventLoopGroup thread =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("keel-kafka", true), NioIoHandler.newFactory());
-    KafkaListener listener = new KafkaListener(settings, client, authenticator, inMinority);
+    KafkaListener listener = new KafkaListener(settings, client, authenticator, view, inMinority);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(thread)

@@ -66,8 +66,8 @@ final class KafkaRequestDispatcher {
     sasl.admit(key);
     short version = frame.getShort(Short.BYTES);
     BoundedRequestReader reader = new BoundedRequestReader(frame);
-    int correlationId =
-        new RequestHeaderData(reader, key.requestHeaderVersion(version)).correlationId();
+    var header = new RequestHeaderData(reader, key.requestHeaderVersion(version));
+    int correlationId = header.correlationId();
     if (APIS.stream()
         .noneMatch(api -> api.key() == key && version >= api.oldest() && version <= api.newest())) {
       if (key != ApiKeys.API_VERSIONS) {
@@ -82,7 +82,7 @@ final class KafkaRequestDispatcher {
       throw MemoryBudget.EXHAUSTED.toException();
     }
     boolean silent = request instanceof ProduceRequest produce && produce.acks() == 0;
-    return answer(request, exchange)
+    return answer(request, String.valueOf(header.clientId()), exchange)
         .thenApply(
             response ->
                 silent
@@ -91,10 +91,10 @@ final class KafkaRequestDispatcher {
   }
 
   private CompletableFuture<? extends ApiMessage> answer(
-      AbstractRequest request, KafkaExchange exchange) {
+      AbstractRequest request, String clientId, KafkaExchange exchange) {
     return switch (request) {
       case ProduceRequest produce -> produces.produce(produce.data(), sasl.caller(), exchange);
-      case MetadataRequest topics -> metadata.describe(topics, sasl.caller(), exchange);
+      case MetadataRequest topics -> metadata.describe(topics, clientId, sasl.caller(), exchange);
       case SaslHandshakeRequest handshake ->
           CompletableFuture.completedFuture(sasl.handshake(handshake, exchange));
       case SaslAuthenticateRequest credentials ->

@@ -34,8 +34,7 @@ final class PartitionerCheck {
         warned = true;
         LOG.warn(
             "A Kafka producer sent one key of topic {} to partitions {} and {}, so its records may"
-                + " be out of order. Have it partition by key, and give every listener the same"
-                + " --kafka-partitions.",
+                + " be out of order. Have it partition by key.",
             topic,
             earlier,
             partition);

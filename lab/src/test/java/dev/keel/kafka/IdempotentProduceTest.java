@@ -24,6 +24,7 @@ import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
@@ -226,7 +227,9 @@ class IdempotentProduceTest {
         new ConnectionContext(
             cluster.client(), Runnable::run, () -> cluster.world().now().toNanos()),
         ClusterMap.DEFAULT_MAX_RECORD_BYTES,
-        new MetadataResponder(settings, cluster.client().admin(), () -> false),
+        new MetadataResponder(
+            new ListenerDirectory(settings, Optional::empty, () -> false),
+            cluster.client().admin()),
         new MemoryBudget(1 << 20));
   }
 

@@ -18,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
@@ -53,9 +54,11 @@ public final class KafkaFuzzer implements Fuzzer {
     InternalClient client = target.cluster().client();
     var metadata =
         new MetadataResponder(
-            new KafkaListenerSettings(LISTENER, LISTENER, List.of(LISTENER), Map.of("wide", 4)),
-            client.admin(),
-            () -> false);
+            new ListenerDirectory(
+                new KafkaListenerSettings(LISTENER, LISTENER, List.of(LISTENER), Map.of("wide", 4)),
+                Optional::empty,
+                () -> false),
+            client.admin());
     var budget = new MemoryBudget(128 << 20);
     var produces =
         new ProduceResponder(

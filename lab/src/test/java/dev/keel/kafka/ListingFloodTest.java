@@ -12,6 +12,7 @@ import dev.keel.runtime.access.Principal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -41,14 +42,18 @@ class ListingFloodTest {
   void onlyAFewOfKafkasAnswersAreMadeBeforeOneIsWritten() {
     Address listener = new Address("localhost", 9092);
     var settings = new KafkaListenerSettings(listener, listener, List.of(listener), Map.of());
-    var metadata = new MetadataResponder(settings, cluster.client().admin(), () -> false);
+    var metadata =
+        new MetadataResponder(
+            new ListenerDirectory(settings, Optional::empty, () -> false),
+            cluster.client().admin());
     MetadataRequest all = MetadataRequest.Builder.allTopics().build((short) 9);
     Principal anyone = Authenticator.disabled().authenticate(null, "test");
     var budget = new MemoryBudget(1 << 20);
     List<KafkaExchange> exchanges =
         Stream.generate(() -> new KafkaExchange(budget)).limit(100).toList();
 
-    var answers = exchanges.stream().map(each -> metadata.describe(all, anyone, each)).toList();
+    var answers =
+        exchanges.stream().map(each -> metadata.describe(all, "feed", anyone, each)).toList();
     cluster.runFor(Duration.ofSeconds(1));
 
     assertThat(answers).filteredOn(CompletableFuture::isDone).hasSize(8);

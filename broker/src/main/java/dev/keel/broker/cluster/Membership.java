@@ -36,6 +36,7 @@ import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.KafkaEndpoint;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.MemberState;
 import dev.keel.protocol.cluster.Routes;
@@ -89,7 +90,11 @@ public final class Membership {
    * @param seeds may include its own address
    */
   public record Addresses(
-      Address address, @Nullable Address http, List<Address> seeds, @Nullable Zone zone) {}
+      Address address,
+      @Nullable Address http,
+      List<Address> seeds,
+      @Nullable Zone zone,
+      @Nullable KafkaEndpoint kafka) {}
 
   /**
    * This broker's disk.
@@ -454,7 +459,8 @@ public final class Membership {
             identity.disk(),
             addresses.address(),
             addresses.zone(),
-            featureLevels);
+            featureLevels,
+            addresses.kafka());
     Boot boot = identity.boot();
     return new MemberState(
         broker,

@@ -76,7 +76,7 @@ final class MembershipNode {
     var watermarkTracker = new WatermarkTracker(identity, machine.disk(), diskLoop, talker, talker);
     var addresses =
         new Membership.Addresses(
-            address, http(), Stream.of(seeds).map(MembershipNode::address).toList(), null);
+            address, http(), Stream.of(seeds).map(MembershipNode::address).toList(), null, null);
     var membership =
         new Membership(
             loop,

@@ -194,7 +194,8 @@ public final class BrokerCommand implements Runnable {
                 lostAfter,
                 StorageSettings.DEFAULT.withScrubBytesPerSecond((long) scrubMibPerSecond << 20),
                 MetadataSettings.DEFAULT.withHeapBytes(Runtime.getRuntime().maxMemory()),
-                VersionRange.FEATURE_LEVELS),
+                VersionRange.FEATURE_LEVELS,
+                kafkaSettings.map(KafkaListenerSettings::endpoint).orElse(null)),
             tls,
             authenticator,
             metrics,
@@ -216,6 +217,7 @@ public final class BrokerCommand implements Runnable {
                 tls == null ? null : tls.forGateway(),
                 client,
                 authenticator,
+                () -> broker.node().view(),
                 () -> broker.node().seemsCutOff()));
     Gateway.start(
         at.http(),

@@ -30,7 +30,8 @@ final class KafkaFlags {
       paramLabel = "ADDRS",
       split = "\\s*,\\s*",
       hideParamSyntax = true,
-      description = "Kafka listeners to which they turn when this one fails, as HOST:PORT[,...].")
+      description =
+          "Kafka listeners that they ask when their own fails, as HOST:PORT[,...]. Default: any three.")
   List<Address> seeds = new ArrayList<>();
 
   @Option(
@@ -38,7 +39,8 @@ final class KafkaFlags {
       paramLabel = "TOPIC=N",
       split = "\\s*,\\s*",
       hideParamSyntax = true,
-      description = "Topics that show more than one partition. The same on every listener.")
+      description =
+          "Topics that show more than one partition. If listeners differ, all show the median.")
   Map<String, Integer> partitions = new HashMap<>();
 
   /** Empty without {@code --kafka}. Throws if the listener's port is in use. */

@@ -13,6 +13,7 @@ import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.KafkaEndpoint;
 import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.cluster.Zone;
 import dev.keel.protocol.result.Failure;
@@ -26,6 +27,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -112,6 +114,11 @@ public final class SimBroker {
     return settings.advertised();
   }
 
+  /** It must be running. */
+  public BrokerNode node() {
+    return Objects.requireNonNull(node);
+  }
+
   /** For killing, pausing and the like. */
   public Machine machine() {
     return machine;
@@ -119,20 +126,30 @@ public final class SimBroker {
 
   /** From its next start, it is a build that speaks these feature levels. */
   public void install(VersionRange featureLevels) {
-    reconfigure(settings.metadata(), featureLevels);
+    reconfigure(settings.metadata(), featureLevels, settings.kafka());
   }
 
   /** From its next start, it sizes its limits for this heap. */
   public void setHeapBytes(long bytes) {
-    reconfigure(settings.metadata().withHeapBytes(bytes), settings.featureLevels());
+    reconfigure(
+        settings.metadata().withHeapBytes(bytes), settings.featureLevels(), settings.kafka());
   }
 
   /** From its next start, it writes no more than so many records to a segment. */
   public void setMaxSegmentRecords(long records) {
-    reconfigure(settings.metadata().withMaxSegmentRecords(records), settings.featureLevels());
+    reconfigure(
+        settings.metadata().withMaxSegmentRecords(records),
+        settings.featureLevels(),
+        settings.kafka());
   }
 
-  private void reconfigure(MetadataSettings metadata, VersionRange featureLevels) {
+  /** From its next start, it tells the roster of a Kafka listener. */
+  public void announceKafka(KafkaEndpoint listener) {
+    reconfigure(settings.metadata(), settings.featureLevels(), listener);
+  }
+
+  private void reconfigure(
+      MetadataSettings metadata, VersionRange featureLevels, @Nullable KafkaEndpoint kafka) {
     settings =
         new BrokerSettings(
             settings.id(),
@@ -144,7 +161,8 @@ public final class SimBroker {
             settings.lostAfter(),
             settings.storage(),
             metadata,
-            featureLevels);
+            featureLevels,
+            kafka);
   }
 
   /** From now on it may stop by itself, which otherwise fails the test. */

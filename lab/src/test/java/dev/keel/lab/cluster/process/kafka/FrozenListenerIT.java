@@ -44,7 +44,6 @@ class FrozenListenerIT {
     }
   }
 
-  /** A producer sends to the listener that last gave it metadata, which it may pick at random. */
   private int brokerAt(Node leader) {
     return IntStream.range(0, 3)
         .filter(broker -> cluster.listener(broker).equals(leader.host() + ":" + leader.port()))

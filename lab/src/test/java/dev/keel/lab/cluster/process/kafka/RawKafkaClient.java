@@ -66,7 +66,7 @@ final class RawKafkaClient implements AutoCloseable {
         ByteBuffer.allocate(4 + bytes.remaining()).putInt(bytes.remaining()).put(bytes).array());
   }
 
-  /** The {@code HOST:PORT} of the node that leads every partition. */
+  /** The {@code HOST:PORT} of a node that the listener takes to be fit. */
   String askForLeader() throws IOException {
     var header = new RequestHeader(ApiKeys.METADATA, VERSION, "raw", 1);
     ByteBuffer bytes =

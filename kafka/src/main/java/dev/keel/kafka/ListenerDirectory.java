@@ -1,0 +1,138 @@
+package dev.keel.kafka;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.BrokerLiveness;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.KafkaEndpoint;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * The cluster's Kafka listeners, by the roster and gossip. Every listener that has the same view
+ * gives a producer the same answers, so a producer moves only when its leader fails or returns.
+ */
+final class ListenerDirectory {
+  /** A listener as Kafka's clients know it. */
+  record Node(int id, Address address) {
+    /** librdkafka drops a node's connection, and backs off, whenever its address changes. */
+    static Node at(Address address) {
+      return new Node((int) (hash(address.toString()) >>> 34), address);
+    }
+  }
+
+  /** The listeners that may lead now. There is at least one. */
+  record Candidates(List<Node> nodes) {
+    /** Rendezvous hashing, so the loss of a listener moves only its own producers. */
+    Node leaderOf(String clientId, String topic) {
+      return Collections.max(nodes, byAffinityTo(clientId + "/" + topic));
+    }
+  }
+
+  private record Partitions(List<Broker> roster, Map<String, Integer> byTopic) {}
+
+  /** librdkafka starts a thread for each node, so a producer is told of few. */
+  private static final int DEFAULT_SEEDS = 3;
+
+  private final KafkaListenerSettings settings;
+  private final Supplier<Optional<ClusterView>> view;
+  private final BooleanSupplier cutOff;
+  private volatile Partitions partitions;
+
+  ListenerDirectory(
+      KafkaListenerSettings settings,
+      Supplier<Optional<ClusterView>> view,
+      BooleanSupplier cutOff) {
+    this.settings = settings;
+    this.view = view;
+    this.cutOff = cutOff;
+    this.partitions = new Partitions(List.of(), settings.partitions());
+  }
+
+  Candidates candidates() {
+    // A broker that is cut off takes all the others for down.
+    List<Node> fit =
+        cutOff.getAsBoolean()
+            ? nodes(seen -> true)
+                .filter(node -> !node.address().equals(settings.advertised()))
+                .toList()
+            : nodes(ListenerDirectory::isFit).toList();
+    return new Candidates(fit.isEmpty() ? List.of(Node.at(settings.advertised())) : fit);
+  }
+
+  /** Where a producer asks for a new leader. */
+  List<Node> seedsFor(String clientId) {
+    return settings.seeds().isEmpty()
+        ? nodes(BrokerLiveness::up).sorted(byAffinityTo(clientId)).limit(DEFAULT_SEEDS).toList()
+        : settings.seeds().stream().map(Node::at).toList();
+  }
+
+  /** A key's records could overtake each other if the number depended on who is asked. */
+  @SuppressWarnings("ReferenceEquality") // Every batch asks, and rosters are long.
+  int partitionsOf(String topic) {
+    Partitions known = partitions;
+    List<Broker> roster = view.get().map(seen -> seen.map().roster()).orElse(known.roster());
+    if (roster != known.roster()) {
+      known = new Partitions(roster, agreedPartitions(roster));
+      partitions = known;
+    }
+    return known.byTopic().getOrDefault(topic, 1);
+  }
+
+  /** The median, which a few brokers with other flags do not change. */
+  private Map<String, Integer> agreedPartitions(List<Broker> roster) {
+    List<KafkaEndpoint> all = roster.stream().map(Broker::kafka).filter(Objects::nonNull).toList();
+    Map<String, Integer> agreed = new HashMap<>();
+    for (KafkaEndpoint endpoint : all) {
+      for (String topic : endpoint.partitions().keySet()) {
+        agreed.computeIfAbsent(topic, unused -> medianOf(all, topic));
+      }
+    }
+    return all.isEmpty() ? settings.partitions() : agreed;
+  }
+
+  private static int medianOf(List<KafkaEndpoint> all, String topic) {
+    return all.stream()
+        .mapToInt(each -> each.partitionsOf(topic))
+        .sorted()
+        .toArray()[(all.size() - 1) / 2];
+  }
+
+  private Stream<Node> nodes(Predicate<BrokerLiveness> chosen) {
+    return view.get().stream()
+        .flatMap(
+            seen ->
+                seen.map().roster().stream()
+                    .filter(
+                        broker ->
+                            Optional.ofNullable(seen.liveness().get(broker.disk()))
+                                .filter(chosen)
+                                .isPresent()))
+        .map(Broker::kafka)
+        .filter(Objects::nonNull)
+        .map(endpoint -> Node.at(endpoint.address()));
+  }
+
+  private static boolean isFit(BrokerLiveness seen) {
+    return seen.up() && !seen.suspected() && !seen.condition().stopping();
+  }
+
+  private static Comparator<Node> byAffinityTo(String subject) {
+    long seed = hash(subject);
+    return Comparator.comparingLong(node -> Hashing.xxh3_64().hashLongLongToLong(seed, node.id()));
+  }
+
+  private static long hash(String text) {
+    return Hashing.xxh3_64().hashCharsToLong(text);
+  }
+}
