@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Brokers } from "./brokers.js";
-import { hasCode, type KeelError, KEYS_LOST } from "./errors.js";
-import type { Membership } from "./membership.js";
+import { hasCode, KeelError, KEYS_LOST } from "./errors.js";
+import { type Membership, now } from "./membership.js";
 import { Keel } from "./methods.js";
 import { type Batch, batchOf, DEFAULT_PAGE_RECORDS } from "./records.js";
 import { RequestStream } from "./request-stream.js";
@@ -43,6 +43,8 @@ export class Consumer implements AsyncIterable<Batch> {
   #revoking = false;
   #busy = false;
   #undecidedCommit?: KeelError;
+  /** The cursor of the first commit that was rejected since the last that succeeded. */
+  #maybeCommitted?: string;
 
   /** @internal */
   constructor(
@@ -124,7 +126,7 @@ export class Consumer implements AsyncIterable<Batch> {
     await this.#membership.keepFor(waitMs + maxPollIntervalMs);
     let delivery;
     try {
-      const began = performance.now();
+      const began = now();
       const most = maxRecords || DEFAULT_PAGE_RECORDS;
       delivery = await this.#membership.withToken((identity) =>
         this.#stream.exchange(
@@ -174,22 +176,29 @@ export class Consumer implements AsyncIterable<Batch> {
       );
     } catch (error) {
       if (!hasCode(error, ...KEYS_LOST)) {
+        if (!(error instanceof KeelError) || error.outcome === "unknown") {
+          this.#maybeCommitted ??= request.cursor;
+        }
         throw error;
       }
+      // A refusal speaks only of this cursor.
+      const earlier = this.#maybeCommitted ?? request.cursor;
       this.#restart(error);
-      if (hadRecords && error.outcome === "unknown") {
+      if (hadRecords && (error.outcome === "unknown" || earlier !== request.cursor)) {
         // The cursor is gone, so a retry would find nothing to commit, and succeed.
-        this.#undecidedCommit = error;
-        throw error;
+        this.#undecidedCommit = new KeelError(error.code, "unknown", error.message);
+        throw this.#undecidedCommit;
       }
       return !hadRecords;
     }
+    this.#maybeCommitted = undefined;
     this.#uncommitted = this.#revoking = false;
     return true;
   }
 
   #restart(error: KeelError): void {
     this.#cursor = "";
+    this.#maybeCommitted = undefined;
     this.#uncommitted = this.#revoking = false;
     if (error.code === "UNKNOWN_MEMBER") {
       this.#membership.forget();

@@ -12,6 +12,13 @@ const SESSION_TIMEOUT_MS = 10_000;
 /** How long an answered call shows that the session lives, from when it was sent. */
 const CONFIRMED_FOR_MS = 8000;
 
+/** By both clocks, since the monotonic one stands still while the machine is suspended. */
+export type Moment = { monotonicMs: number; wallMs: number };
+
+export const now = (): Moment => ({ monotonicMs: performance.now(), wallMs: Date.now() });
+const later = (a: Moment, b: Moment) => (a.monotonicMs > b.monotonicMs ? a : b);
+const ageMs = (at: Moment) => Math.max(performance.now() - at.monotonicMs, Date.now() - at.wallMs);
+
 type MemberAndToken = Pick<Membership__Output, "member" | "token">;
 
 /** A consumer's place in its group: the member's id, its token and its heartbeats. */
@@ -21,7 +28,7 @@ export class Membership {
   readonly #left = new AbortController();
   #current?: MemberAndToken;
   #heartbeatsEnd = 0;
-  #confirmed = -Infinity;
+  #confirmed: Moment = { monotonicMs: -Infinity, wallMs: 0 };
 
   constructor(brokers: Brokers, join: JoinRequest) {
     this.#brokers = brokers;
@@ -41,8 +48,8 @@ export class Membership {
   }
 
   /** Rejects unless the session lives. A call that was sent at `sent` has been answered. */
-  async confirm(sent: number): Promise<void> {
-    if (performance.now() - Math.max(sent, this.#confirmed) >= CONFIRMED_FOR_MS) {
+  async confirm(sent: Moment): Promise<void> {
+    if (ageMs(later(sent, this.#confirmed)) >= CONFIRMED_FOR_MS) {
       await this.#heartbeat(this.#current!.member!);
     }
   }
@@ -84,9 +91,9 @@ export class Membership {
   }
 
   async #heartbeat(member: Member): Promise<void> {
-    const sent = performance.now();
+    const sent = now();
     await this.#brokers.call(Keel.Heartbeat, member, this.left);
-    this.#confirmed = Math.max(this.#confirmed, sent);
+    this.#confirmed = later(this.#confirmed, sent);
   }
 
   async #sendHeartbeats(): Promise<void> {

@@ -88,23 +88,41 @@ for (const [fault, check] of Object.entries({ frozen: hang, "cut off": () => NOT
   }
 }
 
-test("a member hands out nothing that came after its session was lost", async (context) => {
-  let [joins, frozenMs] = [0, 0];
-  const clock = performance.now.bind(performance);
-  context.mock.method(performance, "now", () => clock() + frozenMs);
-  const metadata = Metadata.fromHttp2Headers({ "keel-code": "UNKNOWN_MEMBER", "keel-outcome": "refused" });
-  const client = await connect(context, 60_000, {
-    Join: () => membership(joins++),
-    Heartbeat: () => (joins === 1 ? Promise.reject({ code: status.NOT_FOUND, metadata }) : membership()),
-    Consume() {
-      frozenMs = 11_000;
-      return { records: [{ id: `${joins}` }] };
-    },
+// A machine that is suspended stops the monotonic clock.
+for (const [fault, source] of Object.entries({ frozen: performance, suspended: Date })) {
+  test(`a member hands out nothing that came after its session was lost, while ${fault}`, async (context) => {
+    let [joins, frozenMs] = [0, 0];
+    const clock = source.now.bind(source);
+    context.mock.method(source, "now", () => clock() + frozenMs);
+    const metadata = Metadata.fromHttp2Headers({ "keel-code": "UNKNOWN_MEMBER", "keel-outcome": "refused" });
+    const client = await connect(context, 60_000, {
+      Join: () => membership(joins++),
+      Heartbeat: () => (joins === 1 ? Promise.reject({ code: status.NOT_FOUND, metadata }) : membership()),
+      Consume() {
+        frozenMs = 11_000;
+        return { records: [{ id: `${joins}` }] };
+      },
+    });
+
+    const [record] = await (await client.consumer("g", ["t"])).poll();
+
+    assert.equal(record.id, "2");
   });
+}
 
-  const [record] = await (await client.consumer("g", ["t"])).poll();
+test("a commit is not false if an earlier one may have covered some of its records", async (context) => {
+  let [polls, answer] = [0, ["UNAVAILABLE", "unknown"]];
+  const client = await connect(context, 1000, {
+    Consume: () => ({ records: [{}], cursor: `${++polls}` }),
+    Commit: () => failure(...answer),
+  });
+  const consumer = await client.consumer("g", ["t"]);
+  await consumer.poll();
+  await assert.rejects(consumer.commit());
+  await consumer.poll();
+  answer = ["NOT_OWNER", "refused"];
 
-  assert.equal(record.id, "2");
+  await assert.rejects(consumer.commit(), { code: "NOT_OWNER", outcome: "unknown" });
 });
 
 const tooSlow = () => sleep(2500).then(() => Promise.reject({ code: status.CANCELLED }));

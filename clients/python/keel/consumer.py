@@ -2,7 +2,7 @@ import threading
 import time
 from contextlib import suppress
 from functools import partial
-from typing import Iterator
+from typing import Iterator, NamedTuple
 
 from . import keel_pb2
 from .brokers import ConsumeStream
@@ -16,6 +16,20 @@ _HEARTBEAT_PERIOD = 1
 _CONFIRMED_FOR = 8
 # How long a poll waits when only a commit can let it go on.
 _COMMIT_PAUSE = 0.05
+
+
+class _Moment(NamedTuple):
+    """By both clocks, since the monotonic one stands still while the machine is suspended."""
+
+    monotonic: float
+    wall: float
+
+    @staticmethod
+    def now():
+        return _Moment(time.monotonic(), time.time())
+
+    def age(self):
+        return max(time.monotonic() - self.monotonic, time.time() - self.wall)
 
 
 class Consumer:
@@ -35,8 +49,10 @@ class Consumer:
         self._cursor = ""
         self._uncommitted = self._revoking = False
         self._undecided_commit = None
+        # The cursor of the first commit that raised since the last that succeeded.
+        self._maybe_committed = None
         self._polled = time.monotonic()
-        self._confirmed = float("-inf")
+        self._confirmed = _Moment(float("-inf"), 0)
         self._closed = threading.Event()
         threading.Thread(target=self._send_heartbeats, name="keel-heartbeat", daemon=True).start()
 
@@ -53,7 +69,7 @@ class Consumer:
             if not self._membership:
                 self._membership = self._brokers.call("Keel.Join", self._join)
             try:
-                began = time.monotonic()
+                began = _Moment.now()
                 delivery = self._call(partial(self._stream.fetch, max_records), request)
                 # The delivery may have waited for a frozen process, while its keys passed on.
                 if delivery.records and not self._is_confirmed(began):
@@ -90,14 +106,19 @@ class Consumer:
             self._call(partial(self._brokers.call, "Keel.Commit"), request)
         except KeelError as error:
             if error.code not in _LOST:
+                if error.outcome == "unknown" and self._maybe_committed is None:
+                    self._maybe_committed = self._cursor
                 raise
             had_records = self._uncommitted
+            # A refusal speaks only of this cursor.
+            earlier = self._maybe_committed not in (None, self._cursor)
             self._restart(error)
-            if had_records and error.outcome == "unknown":
+            if had_records and (error.outcome == "unknown" or earlier):
                 # The cursor is gone, so a retry would find nothing to commit, and succeed.
-                self._undecided_commit = error
-                raise
+                self._undecided_commit = KeelError(error.code, "unknown", error.message)
+                raise self._undecided_commit from None
             return not had_records
+        self._maybe_committed = None
         self._uncommitted = self._revoking = False
         return True
 
@@ -157,13 +178,13 @@ class Consumer:
             raise KeelError("CLOSED", outcome, "The consumer is closed.")
 
     def _restart(self, error):
-        self._cursor = ""
+        self._cursor, self._maybe_committed = "", None
         self._uncommitted = self._revoking = False
         if error.code == "UNKNOWN_MEMBER":
             self._membership = None
 
     def _is_confirmed(self, fetched):
-        return time.monotonic() - max(fetched, self._confirmed) < _CONFIRMED_FOR
+        return max(fetched, self._confirmed).age() < _CONFIRMED_FOR
 
     def _confirm_or_drop(self, member):
         try:
@@ -173,7 +194,7 @@ class Consumer:
             raise
 
     def _heartbeat(self, member):
-        sent = time.monotonic()
+        sent = _Moment.now()
         self._brokers.call("Keel.Heartbeat", member)
         self._confirmed = max(self._confirmed, sent)
 

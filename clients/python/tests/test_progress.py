@@ -94,6 +94,31 @@ class FailoverTest(ScriptedTest):
                     self.assertTrue(in_background(lambda: first_record(client)).result(30))
 
     def test_a_member_hands_out_nothing_that_came_after_its_session_was_lost(self):
+        self.lose_session_by("monotonic")
+
+    def test_nor_if_its_machine_was_suspended_which_stops_the_monotonic_clock(self):
+        self.lose_session_by("time")
+
+    def test_a_commit_is_not_false_if_an_earlier_one_may_have_covered_some_of_its_records(self):
+        deliveries = (keel_pb2.Delivery(records=[{}], cursor=cursor) for cursor in "12")
+        failures = [("UNAVAILABLE", "unknown")]
+        broker = Broker(
+            Consume=lambda *_: next(deliveries).SerializeToString(),
+            Commit=lambda _, call: fail(call, *failures[-1]),
+        )
+        consumer = self.connect(broker, timeout=1).consumer("g", ["t"])
+        consumer.poll()
+        self.assertRaises(keel.KeelError, consumer.commit)
+        consumer.poll()
+        failures.append(("NOT_OWNER", "refused"))
+
+        with self.assertRaises(keel.KeelError) as raised:
+            consumer.commit()
+
+        self.assertEqual(raised.exception.code, "NOT_OWNER")
+        self.assertEqual(raised.exception.outcome, "unknown")
+
+    def lose_session_by(self, clock_name):
         joins, consumes = [], []
 
         def consume(request, call):
@@ -106,9 +131,9 @@ class FailoverTest(ScriptedTest):
             Consume=consume,
         )
         consumer = self.connect(broker).consumer("g", ["t"])
-        clock = time.monotonic
+        clock = getattr(time, clock_name)
 
-        with mock.patch("time.monotonic", lambda: clock() + 11 * bool(consumes)):
+        with mock.patch(f"time.{clock_name}", lambda: clock() + 11 * bool(consumes)):
             self.assertEqual([record.id for record in consumer.poll()], ["2"])
 
 
