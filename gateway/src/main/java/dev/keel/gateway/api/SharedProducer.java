@@ -3,13 +3,16 @@ package dev.keel.gateway.api;
 import dev.keel.client.Producer;
 import dev.keel.client.ProducerOptions;
 import dev.keel.client.internal.InternalClient;
+import dev.keel.client.internal.produce.KeelProducer;
+import dev.keel.client.internal.produce.NameTerms;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
 /**
- * The producer of all requests that name none. They are batched together, and cost each range one
- * entry in its table of producers rather than one for each request. One thread must own it.
+ * For each topic, the producer of all requests that name none. They are batched together, and cost
+ * each range one entry in its table of producers rather than one for each request. One thread must
+ * own it.
  */
 public final class SharedProducer {
   /**
@@ -19,25 +22,39 @@ public final class SharedProducer {
   public static final ProducerOptions OPTIONS =
       ProducerOptions.DEFAULT.withTimeout(Duration.ofSeconds(8)).withBufferBytes(Long.MAX_VALUE);
 
-  /** A producer remembers each topic name that it has tried, so it is replaced after this many. */
-  private static final int MAX_TOPICS_TRIED = 50_000;
+  private static final int MAX_TOPICS = 25_000;
 
   private final InternalClient client;
-  private final Set<String> topicsTried = new HashSet<>();
-  private Producer producer;
+
+  /** The one that has been unused for longest comes first. */
+  private final SequencedMap<String, KeelProducer> byTopic = new LinkedHashMap<>();
 
   public SharedProducer(InternalClient client) {
     this.client = client;
-    this.producer = client.producer(OPTIONS);
   }
 
   public Producer forTopic(String topic) {
-    if (topicsTried.size() == MAX_TOPICS_TRIED) {
-      topicsTried.clear();
-      producer.close();
-      producer = client.producer(OPTIONS);
+    KeelProducer producer = byTopic.get(topic);
+    if (producer == null) {
+      makeRoom();
+      producer = client.producer(OPTIONS, NameTerms.DEFAULT);
     }
-    topicsTried.add(topic);
+    byTopic.putLast(topic, producer);
     return producer;
+  }
+
+  /**
+   * A new producer's records could overtake those that the old one has under way, so a busy one
+   * stays. The memory budget bounds those. Looking at two for each that is added works them off.
+   */
+  private void makeRoom() {
+    for (int i = 0; i < 2 && byTopic.size() >= MAX_TOPICS; i++) {
+      var oldest = byTopic.pollFirstEntry();
+      if (oldest.getValue().isIdle()) {
+        oldest.getValue().close();
+      } else {
+        byTopic.putLast(oldest.getKey(), oldest.getValue());
+      }
+    }
   }
 }

@@ -51,6 +51,11 @@ public final class KeelProducer implements Producer {
     return bufferedBytes.get() < bufferBytes;
   }
 
+  /** Whether every record that it was given has succeeded or failed. */
+  public boolean isIdle() {
+    return bufferedBytes.get() == 0;
+  }
+
   @Override
   public CompletableFuture<Done> room() {
     return session.submit(recordAccumulator::awaitRoom);
