@@ -132,6 +132,10 @@ final class BatchDecoder {
       throw new RecordTooLargeException(
           "A request may hold " + MAX_RECORDS_AND_HEADERS + " records and headers.");
     }
+    if (read.headers().length > NewRecord.MAX_HEADERS) {
+      throw new InvalidRecordException(
+          "A record may have at most " + NewRecord.MAX_HEADERS + " headers.");
+    }
     if (read.headers().length > 0) {
       requireTextNames(body.slice(start, body.position() - start));
     }

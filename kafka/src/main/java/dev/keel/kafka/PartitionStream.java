@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.UnknownProducerIdException;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,14 @@ final class PartitionStream {
           ErrorCode.CONFLICT,
           "The producer has sent some of these records before, under other numbers, and they may be stored.");
 
+  /** A producer resends only from its first unacknowledged batch, so it will not fill the gap. */
+  private static final int RESENDS_BEHIND_A_GAP = 4;
+
+  private static final Failure LASTING_GAP =
+      Failure.unknown(
+          ErrorCode.CONFLICT,
+          "The topic lacks earlier records of this producer, as after a restore from a backup.");
+
   private static final Failure EARLIER_FAILED =
       Failure.refused(ErrorCode.BAD_REQUEST, "An earlier batch has failed.");
 
@@ -50,6 +59,7 @@ final class PartitionStream {
   private static final class Run {
     final KeelProducer producer;
     final BatchNotes notes;
+    final long firstNumber;
     @Nullable CompletableFuture<?> admitted;
     final Deque<Long> openSinceNanos = new ArrayDeque<>();
     CompletableFuture<?> stored = completedFuture(Done.DONE);
@@ -57,6 +67,7 @@ final class PartitionStream {
 
     Run(KeelProducer producer, BatchNotes notes, long nextSequence) {
       this.notes = notes;
+      this.firstNumber = nextSequence;
       this.producer = producer;
       this.nextSequence = nextSequence;
     }
@@ -75,6 +86,11 @@ final class PartitionStream {
 
   /** The lowest number that has failed since the last run began. The next must not skip it. */
   private long firstFailed = Long.MAX_VALUE;
+
+  /** The first number of the last run whose claim was refused, and how many began there before. */
+  private long gapBelow = -1;
+
+  private int resendsBehindGap;
 
   PartitionStream(ConnectionContext context, String topic, String name, @Nullable String owner) {
     this.context = context;
@@ -106,7 +122,8 @@ final class PartitionStream {
         current
             .stored
             .thenCompose(stored -> current.producer.report(topic))
-            .exceptionallyCompose(thrown -> CompletableFuture.failedFuture(answerTo(batch, thrown)))
+            .exceptionallyCompose(
+                thrown -> CompletableFuture.failedFuture(answerTo(current, batch, thrown)))
             .whenCompleteAsync(
                 (done, thrown) -> stopIfFailed(current, batch, thrown), context.thread()));
   }
@@ -152,7 +169,7 @@ final class PartitionStream {
     return current;
   }
 
-  private static CompletableFuture<?> note(
+  private CompletableFuture<?> note(
       Run current, DecodedBatch batch, CompletableFuture<?> writable) {
     if (current.admitted == null) {
       current.admitted = writable.thenCompose(ready -> admit(current.notes, batch));
@@ -162,9 +179,11 @@ final class PartitionStream {
             ready -> current.notes.note(batch.lastNumber(), batch.fingerprints().getLast()));
   }
 
-  private static CompletableFuture<Void> admit(BatchNotes notes, DecodedBatch first) {
+  private CompletableFuture<Void> admit(BatchNotes notes, DecodedBatch first) {
     return notes
         .claim()
+        .exceptionallyComposeAsync(
+            thrown -> CompletableFuture.failedFuture(countGap(first, thrown)), context.thread())
         .thenCompose(
             claimed ->
                 first.beginsLaterEpoch()
@@ -178,10 +197,21 @@ final class PartitionStream {
             });
   }
 
-  /** The batches behind a renumbered one are not stored, so the producer may send them again. */
-  private static Throwable answerTo(DecodedBatch batch, Throwable thrown) {
-    return !batch.beginsLaterEpoch()
-            && RENUMBERED.message().equals(KafkaErrors.causeOf(thrown).getMessage())
+  /** A batch that fails for good makes the producer begin a new epoch, which may skip numbers. */
+  private Throwable countGap(DecodedBatch batch, Throwable thrown) {
+    if (KafkaErrors.ofProduce(thrown) != Errors.NOT_LEADER_OR_FOLLOWER) {
+      return thrown;
+    }
+    resendsBehindGap = batch.firstNumber() == gapBelow ? resendsBehindGap + 1 : 0;
+    gapBelow = batch.firstNumber();
+    return resendsBehindGap < RESENDS_BEHIND_A_GAP ? thrown : LASTING_GAP.toException();
+  }
+
+  /** The batches behind one that is not admitted are not stored, so they may be sent again. */
+  private static Throwable answerTo(Run current, DecodedBatch batch, Throwable thrown) {
+    String why = KafkaErrors.causeOf(thrown).getMessage();
+    return batch.firstNumber() != current.firstNumber
+            && (RENUMBERED.message().equals(why) || LASTING_GAP.message().equals(why))
         ? EARLIER_FAILED.toException()
         : thrown;
   }

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -57,6 +58,20 @@ class IdempotentProduceTest {
     assertThat(answer(connect(), 0, 4, "c")).isEqualTo(Errors.NONE);
 
     assertThat(stored()).containsExactlyInAnyOrder("a", "b", "c", "d", "c");
+  }
+
+  /** A restore from a backup leaves such a gap: the batch before was acknowledged. */
+  @Test
+  void aBatchBehindAGapThatIsNeverFilledFailsAndTheNextEpochIsStored() {
+    cluster.createTopic(TOPIC);
+    assertThat(answer(connect(), 0, 0, "a")).isEqualTo(Errors.NONE);
+    ProduceResponder connection = connect();
+
+    assertThat(Stream.generate(() -> answer(connection, 0, 2, "c")).limit(5))
+        .startsWith(Errors.NOT_LEADER_OR_FOLLOWER)
+        .endsWith(Errors.UNKNOWN_SERVER_ERROR);
+    assertThat(answer(connection, 1, 0, "d")).isEqualTo(Errors.NONE);
+    assertThat(stored()).containsExactly("a", "d");
   }
 
   @Test

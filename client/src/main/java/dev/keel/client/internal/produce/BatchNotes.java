@@ -2,6 +2,7 @@ package dev.keel.client.internal.produce;
 
 import dev.keel.client.ProducerOptions;
 import dev.keel.client.internal.session.ClientSession;
+import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.RecentBatches;
 import dev.keel.protocol.topic.TopicName;
@@ -32,7 +33,7 @@ public final class BatchNotes {
   }
 
   /** It comes first. If it skips numbers, no batch that ends among those can be noted any more. */
-  public CompletableFuture<?> claim() {
+  public CompletableFuture<NameClaim> claim() {
     return call(new ClaimName(topic, name, onWire(options.firstSequence()), terms.rules()));
   }
 
