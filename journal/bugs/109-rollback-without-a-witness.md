@@ -4,7 +4,10 @@
 
 **Cause:** only the dead broker knows that the disk once held more.
 
-**Open:** the two live brokers have the very disks and messages that they would have if the records had never been sent, and the follower had only been restarted. In that run they must seal, since one dead broker and one restart may not stop a range. So no rule can serve both runs. These ways were weighed, and none was built:
+**Fix, for a restore of files:** a copy is not the same disk, as had been assumed: its files have other inode numbers and change times. A broker records those (`DirectoryStamp`), and one that finds them changed
+waits for every broker that serves, or served when the copy was taken. A plain restart waits no longer than before.
+
+**Open:** for a snapshot of the whole volume, or a tool that rewrites only the changed files and does so in place. The two live brokers have the very disks and messages that they would have if the records had never been sent, and the follower had only been restarted. In that run they must seal, since one dead broker and one restart may not stop a range. So no rule can serve both runs. These ways were weighed, and none was built:
 
 - **A start waits for every broker that it shares data with.** A power cut that one broker does not survive would then need an operator.
 - **It waits until those are lost.** That costs `--lost-after` at each such start, and loses the records all the same if the witness returns later.
@@ -13,6 +16,6 @@
 
 What could be done is done: a start waits for every peer that seems alive, [no position is used twice](98-late-rollback-reuses-positions.md), and the records are kept and listed as an orphaned tail once the witness returns.
 
-**Test:** `LateRollbackTest.theLogKeepsThoseRecords`, expected to fail. `RolledBackDiskTest` is its control, with the witness up.
+**Test:** `CopiedDirectoryTest` and `DirectoryStampTest`. For a volume, `LateRollbackTest.theLogKeepsThoseRecords` is expected to fail. `RolledBackDiskTest` is its control, with the witness up.
 
-**Cost:** none.
+**Cost:** a directory that was moved by copying, or whose files were given another owner, mode or label, waits at one start for all brokers, or for an operator. Format: two more files.

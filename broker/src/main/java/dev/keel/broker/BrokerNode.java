@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.broker.access.AccessListStore;
 import dev.keel.broker.cluster.Membership;
 import dev.keel.broker.identity.DataDirectory;
+import dev.keel.broker.identity.DirectoryStamp;
 import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.broker.identity.DiskQuarantinedException;
 import dev.keel.broker.identity.WatermarkTracker;
@@ -108,11 +109,11 @@ public final class BrokerNode {
             new WatermarkTracker.LoopProgress(dataLoop, storage.segments()::journalUnits));
     var addresses =
         new Membership.Addresses(
-            settings.advertised(),
-            settings.http(),
-            settings.seeds(),
-            settings.zone(),
-            settings.kafka());
+            settings.advertised(), settings.http(), settings.seeds(), settings.zone(), settings.kafka());
+    var localDisk =
+        new Membership.LocalDisk(
+            identity, disk, diskLoop, watermarkTracker, new DirectoryStamp(disk));
+            
     var proof = new MajorityProof();
     authenticator.doubtTokensWhen(() -> whyTokensAreInDoubt(proof));
     var accessList = new AccessListStore(authenticator, controlLoop, disk, diskLoop);
@@ -123,7 +124,7 @@ public final class BrokerNode {
                   new Membership(
                       controlLoop,
                       host.network(),
-                      new Membership.LocalDisk(identity, disk, diskLoop, watermarkTracker),
+                      localDisk,
                       addresses,
                       settings.featureLevels(),
                       accessList,

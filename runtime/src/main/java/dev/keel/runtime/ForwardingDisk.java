@@ -46,6 +46,11 @@ public abstract class ForwardingDisk implements Disk {
   }
 
   @Override
+  public FileStamp stampOf(String name) {
+    return disk.stampOf(name);
+  }
+
+  @Override
   public long freeBytes() {
     return disk.freeBytes();
   }

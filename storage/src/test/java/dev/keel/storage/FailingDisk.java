@@ -2,6 +2,7 @@ package dev.keel.storage;
 
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
+import dev.keel.runtime.FileStamp;
 import dev.keel.runtime.ForwardingFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,6 +26,11 @@ final class FailingDisk implements Disk {
   @Override
   public List<String> list() {
     return disk.list();
+  }
+
+  @Override
+  public FileStamp stampOf(String name) {
+    return disk.stampOf(name);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.keel.storage;
 
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
+import dev.keel.runtime.FileStamp;
 import dev.keel.runtime.ForwardingFile;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -38,6 +39,11 @@ record PaddingDisk(Disk disk) implements Disk {
   @Override
   public void flushDirectory() {
     disk.flushDirectory();
+  }
+
+  @Override
+  public FileStamp stampOf(String name) {
+    return disk.stampOf(name);
   }
 
   @Override

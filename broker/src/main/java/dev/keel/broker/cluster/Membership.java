@@ -11,6 +11,7 @@ import dev.keel.broker.cluster.bootstrap.StartupRollbackCheck;
 import dev.keel.broker.cluster.map.ClusterMapStore;
 import dev.keel.broker.cluster.map.RootCommand;
 import dev.keel.broker.cluster.map.RootState;
+import dev.keel.broker.identity.DirectoryStamp;
 import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.broker.identity.WatermarkTracker;
 import dev.keel.broker.liveness.IsolationDetector;
@@ -102,7 +103,11 @@ public final class Membership {
    * @param diskLoop may block, to save the map to {@code disk}
    */
   public record LocalDisk(
-      DiskIdentity identity, Disk disk, Loop diskLoop, WatermarkTracker watermarkTracker) {}
+      DiskIdentity identity,
+      Disk disk,
+      Loop diskLoop,
+      WatermarkTracker watermarkTracker,
+      DirectoryStamp stamp) {}
 
   private final DiskIdentity identity;
   private final WatermarkTracker watermarkTracker;
@@ -174,9 +179,18 @@ public final class Membership {
     copyCheck =
         new RunningCopyCheck(loop, members.self().broker(), rosterPeers, gossipMessenger, calls);
     witness = new RollbackWitness(watermarkTracker, mapStore);
+    var stamp = localDisk.stamp();
     rollbackCheck =
         new StartupRollbackCheck(
-            loop, identity, members, rosterPeers, witness, calls, onRollback, onMustStop);
+            loop,
+            identity,
+            stamp.isCopy(),
+            members,
+            rosterPeers,
+            witness,
+            calls,
+            onRollback,
+            onMustStop);
     viewPublisher =
         new ClusterViewPublisher(loop, members, mapStore, minorityDetector, rollbackCheck);
     prober = new SwimProber(loop, members, gossipMessenger, calls, this::noteProbe);
@@ -195,6 +209,7 @@ public final class Membership {
     minorityDetector.onChange(() -> declare(declared));
     minorityDetector.onChange(() -> sampler.runRound(minorityDetector.inMinority()));
     rollbackCheck.whenPassed(watermarkTracker::beginPublishing);
+    rollbackCheck.whenPassed(() -> localDisk.diskLoop().execute(stamp::renew));
     copyCheck.run(identity.map(), Callback.of(passed -> beginToGossip(loop), onMustStop));
   }
 

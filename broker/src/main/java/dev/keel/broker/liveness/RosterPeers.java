@@ -9,8 +9,10 @@ import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.MemberState;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +87,17 @@ public final class RosterPeers {
   public boolean isQuorumToStart(Set<BrokerId> others) {
     ClusterMap map = saved.current();
     return map != null && (isQuorumOf(map.serving(), map, others) || isQuorum(others));
+  }
+
+  /** The others that serve, by the current map or by an earlier one. */
+  public List<BrokerId> servingNowOrIn(@Nullable ClusterMap earlier) {
+    return Stream.of(earlier, saved.current())
+        .filter(Objects::nonNull)
+        .flatMap(map -> map.serving().stream())
+        .filter(entry -> !isSelf(entry))
+        .map(Broker::id)
+        .distinct()
+        .toList();
   }
 
   public @Nullable ClusterId cluster() {

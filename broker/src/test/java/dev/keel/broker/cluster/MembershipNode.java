@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.broker.access.AccessListStore;
 import dev.keel.broker.cluster.map.RootCommand;
 import dev.keel.broker.identity.DataDirectory;
+import dev.keel.broker.identity.DirectoryStamp;
 import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.broker.identity.WatermarkTracker;
 import dev.keel.broker.liveness.MajorityProof;
@@ -81,7 +82,12 @@ final class MembershipNode {
         new Membership(
             loop,
             host.network(),
-            new Membership.LocalDisk(identity, machine.disk(), diskLoop, watermarkTracker),
+            new Membership.LocalDisk(
+                identity,
+                machine.disk(),
+                diskLoop,
+                watermarkTracker,
+                new DirectoryStamp(machine.disk())),
             addresses,
             VersionRange.FEATURE_LEVELS,
             new AccessListStore(Authenticator.disabled(), loop, machine.disk(), diskLoop),

@@ -3,6 +3,7 @@ package dev.keel.storage.space;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
 import dev.keel.runtime.DiskFullException;
+import dev.keel.runtime.FileStamp;
 import dev.keel.runtime.ForwardingFile;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.format.FileKind;
@@ -57,6 +58,11 @@ public final class ReservedDisk implements Disk {
   }
 
   /** Counts as much of the reserve as any file may have. */
+  @Override
+  public FileStamp stampOf(String name) {
+    return disk.stampOf(name);
+  }
+
   @Override
   public long freeBytes() {
     return disk.freeBytes() + Math.max(0, reserve.bytes() - coreBytes - metadata.checkpointBytes());

@@ -2,6 +2,7 @@ package dev.keel.broker.cluster.bootstrap;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.identity.DirectoryStamp;
 import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.broker.liveness.RosterPeers;
 import dev.keel.broker.liveness.gossip.MemberList;
@@ -28,7 +29,8 @@ import org.slf4j.LoggerFactory;
  * Keeps a disk that has been rolled back, such as a restored backup, from voting or answering. A
  * starting broker and each of its peers compare their disks with the flush watermarks that the
  * other has seen. The check passes once a quorum agrees both ways. The remaining peers are asked as
- * they come up, and any of them can still fail the check.
+ * they come up, and any of them can still fail the check. A directory that is known to be a copy
+ * waits for every peer, since the one that is away may be the only one that saw it flush more.
  *
  * <p>A disagreement does not say which side belongs. So only a peer that has passed can condemn a
  * disk, and it never condemns half of the roster. A starting broker that is ahead of most others
@@ -65,6 +67,7 @@ public final class StartupRollbackCheck {
 
   private final Loop loop;
   private final DiskIdentity identity;
+  private final boolean isCopy;
   private final MemberList members;
   private final RosterPeers rosterPeers;
   private final RollbackWitness witness;
@@ -81,10 +84,12 @@ public final class StartupRollbackCheck {
   private final long startNanos;
   private long quorumNanos;
   private long startEpoch;
+  private List<BrokerId> loggedWitnesses = List.of();
 
   public StartupRollbackCheck(
       Loop loop,
       DiskIdentity identity,
+      boolean isCopy,
       MemberList members,
       RosterPeers rosterPeers,
       RollbackWitness witness,
@@ -93,6 +98,7 @@ public final class StartupRollbackCheck {
       Consumer<Failure> onMustStop) {
     this.loop = loop;
     this.identity = identity;
+    this.isCopy = isCopy;
     this.members = members;
     this.rosterPeers = rosterPeers;
     this.witness = witness;
@@ -258,10 +264,29 @@ public final class StartupRollbackCheck {
           "Most other brokers have been restored from a backup, and this data directory is later than that. If that was meant, start this broker with an empty one. If not, keep it, and start them with their latest directories.");
     } else if (!witness.areMostBehind(0)
         && !isDisputed()
-        && rosterPeers.isQuorumToStart(agreeing)) {
+        && rosterPeers.isQuorumToStart(agreeing)
+        && !awaitsWitnesses()) {
       state = State.PASSED;
       listeners.forEach(Runnable::run);
     }
+  }
+
+  private boolean awaitsWitnesses() {
+    if (!isCopy) {
+      return false;
+    }
+    List<BrokerId> absent =
+        rosterPeers.servingNowOrIn(identity.map()).stream()
+            .filter(peer -> !answered.contains(peer))
+            .toList();
+    if (!absent.isEmpty() && !absent.equals(loggedWitnesses)) {
+      loggedWitnesses = absent;
+      LOG.warn(
+          "The files of this data directory have been copied, so it waits for brokers {} to say whether it is an old copy. Start them, or start this broker with an empty directory. If you are sure that it is the latest, delete its file '{}' and restart.",
+          absent,
+          DirectoryStamp.FILE);
+    }
+    return !absent.isEmpty();
   }
 
   private boolean isDisputed() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.keel.broker.identity.DirectoryStamp;
 import dev.keel.cli.terminal.Deadline;
 import dev.keel.client.KeelClient;
 import dev.keel.client.Producer;
@@ -54,6 +55,8 @@ class OrphanCommandsIT {
     cluster.kill(0);
     Folders.delete(restored);
     Folders.copy(backup, restored);
+    // A snapshot of the volume would not be known for a copy either.
+    Folders.delete(restored.resolve(DirectoryStamp.FILE));
     cluster.restart(0);
     cluster.restart(2);
     cluster.awaitServing();

@@ -1,0 +1,104 @@
+package dev.keel.lab.cluster.scenario.disks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.broker.identity.DirectoryStamp;
+import dev.keel.client.Start;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.simulator.Drive;
+import dev.keel.storage.StorageSettings;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The story of {@link LateRollbackTest}, with a backup that is put back file by file. */
+class CopiedDirectoryTest {
+  private static final Duration WHILE = Duration.ofSeconds(5);
+
+  private final SimCluster cluster = new SimCluster(3, 3, StorageSettings.DEFAULT);
+  private final SimBroker writer;
+  private final SimBroker follower;
+  private final Drive drive;
+
+  CopiedDirectoryTest() {
+    cluster.createTopic("arrivals");
+    cluster.publish("arrivals", "a1");
+    writer = cluster.writerOf("arrivals");
+    follower = cluster.othersThan(writer).getFirst();
+    drive = follower.machine().drive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void itWaitsForItsOnlyWitnessAndTheLogKeepsAllThatWasAcknowledged(int restarts) {
+    cluster.isolate(cluster.othersThan(writer).getLast());
+    cluster.runFor(WHILE);
+    Drive.Copy backup = drive.copy();
+    cluster.publish("arrivals", "a2", "a3");
+    cluster.runFor(Duration.ofSeconds(1));
+
+    writer.machine().kill();
+    drive.restoreFiles(backup);
+    cluster.world().heal();
+    follower.start();
+    for (int i = 0; i < restarts; i++) {
+      cluster.runFor(WHILE);
+      follower.restart();
+    }
+    cluster.runFor(Duration.ofMinutes(1));
+    writer.start();
+    cluster.publish("arrivals", "a4");
+
+    assertThat(cluster.readValues("arrivals", Start.EARLIEST))
+        .containsExactly("a1", "a2", "a3", "a4");
+    assertThat(follower.timesQuarantined()).isOne();
+  }
+
+  @Test
+  void aDirectoryThatWasOnlyMovedWaitsAtOneStart() {
+    moveTheFollowersFiles();
+    follower.start();
+    cluster.runFor(WHILE);
+
+    writer.machine().kill();
+    follower.restart();
+
+    assertThatTheTwoServe();
+  }
+
+  @Test
+  void anOperatorMayVouchForIt() {
+    writer.machine().kill();
+    moveTheFollowersFiles();
+    follower.machine().disk().delete(DirectoryStamp.FILE);
+    follower.start();
+
+    assertThatTheTwoServe();
+  }
+
+  @Test
+  void allBrokersAreRestoredThoughOneHasNoCopy() {
+    cluster.runFor(WHILE);
+    cluster.brokers().forEach(broker -> broker.machine().kill());
+    for (SimBroker broker : cluster.othersThan(writer)) {
+      broker.machine().drive().restoreFiles(broker.machine().drive().copy());
+    }
+    writer.machine().wipe();
+    cluster.brokers().forEach(SimBroker::start);
+
+    assertThatTheTwoServe();
+  }
+
+  private void moveTheFollowersFiles() {
+    follower.machine().kill();
+    drive.restoreFiles(drive.copy());
+  }
+
+  private void assertThatTheTwoServe() {
+    cluster.publish("arrivals", "a2");
+    assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsExactly("a1", "a2");
+    assertThat(follower.timesQuarantined()).isZero();
+  }
+}
