@@ -19,8 +19,6 @@ No rival was built. These were reasoned through:
 
 ## What it gets wrong
 
-- **A tail is dropped** if no broker has a mark that shows the rollback: the backup lacks only the last second before the holder crashed, or a writer's last flush. The disks are then the same as
-  after a plain failure of the writer. Only one more fsync before each acknowledgment could tell the two apart ([116](bugs/116-tail-of-the-last-second.md)).
 - **A false alarm** comes if a witness restarts five times or more between its fence and the audit, the holder hears one of those later boots, and the witness is then lost before the audit. So it does if the holder was away for five restarts before the fence.
 - **After `keel topic revive`** there are no witnesses. So every tail is reported, even one that nobody acknowledged, and once for each holder.
 - **A listed tail may end with records that were resent**, and so are in the topic too. A batch keeps only its last sequence number, so they cannot be matched ([114](bugs/114-resent-records-in-a-tail.md)).

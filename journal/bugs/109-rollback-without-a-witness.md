@@ -14,6 +14,8 @@ waits for every broker that serves, or served when the copy was taken. A plain r
 - **Acknowledge only once a third broker has the watermark.** With three brokers, none may then be down.
 - **Put the records back when the witness returns.** Readers have passed them by then, and later records of their keys are stored.
 
+A copy of either kind also passes if it lacks only Raft entries of the last second, and their other holder crashed within that second. For records that is [fixed](116-tail-of-the-last-second.md).
+
 What could be done is done: a start waits for every peer that seems alive, [no position is used twice](98-late-rollback-reuses-positions.md), and the records are kept and listed as an orphaned tail once the witness returns.
 
 **Test:** `CopiedDirectoryTest` and `DirectoryStampTest`. For a volume, `LateRollbackTest.theLogKeepsThoseRecords` is expected to fail. `RolledBackDiskTest` is its control, with the witness up.

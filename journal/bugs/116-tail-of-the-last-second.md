@@ -2,11 +2,14 @@
 
 **Showed:** a follower acknowledged a record, the writer crashed at once, and the follower was restored from a backup that lacked only that record. No tail was listed.
 
-**Cause:** The writer saves its peers' watermarks every 800 ms, so no disk showed the rollback.
+**Cause:** The writer saved its peers' watermarks every 800 ms, so no disk showed the rollback.
 
-**Open:** Every disk is then just as it would be had the follower never got the record, so no audit can tell the two apart. Listing both would need an operator after any power cut under load ([21](21-false-tail-after-disk-loss.md)).
-The one fix is for the writer to flush its follower's watermark before each acknowledgment, which is one more fsync in series. It was not built. The guarantees forbid restoring a broker from a backup.
+**Fix:** one restored disk cannot take a record that all three replicas have flushed, so the writer now waits for all three. If one is down, full, behind, or late by 10 to 20 ms (longer when all are slow), the other two
+first flush each other's watermarks (`WatermarkBarrier`). That covers a restored writer too, and a record that only the followers hold. Listing every tail without proof would instead need an operator after any power cut under load ([21](21-false-tail-after-disk-loss.md)).
 
-**Test:** `OrphanedTailTest.andThoughTheirHolderCrashedAtOnce` is expected to fail.
+Raft entries are acknowledged as before. So one can still be taken back unseen, by a backup that lacks under a second, if its other holder crashed within that second. That is part of [109](109-rollback-without-a-witness.md).
 
-**Cost:** none.
+**Test:** `OrphanedTailTest.andThoughTheirHolderCrashedAtOnce`, `andThoughItIsTheWriterThatIsRestored` and `orOneOfTwoFollowers`.
+
+**Cost:** an acknowledgment takes as long as the slowest replica, and not the median. With a replica away it takes one more round trip and fsync, of a file of up to 80 KB at 400 brokers, which all of a broker's segments share.
+On the simulator's slow disks one range stored a quarter less, so a producer may now have 12 batches in flight for a range, and not 8. Real disks have not been measured. Protocol: `SaveWatermarks`.

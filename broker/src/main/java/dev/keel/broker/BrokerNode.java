@@ -155,6 +155,7 @@ public final class BrokerNode {
                     host.network(),
                     identity,
                     watermarkTracker.dataWatermarks(),
+                    watermarkTracker,
                     storage.segments(),
                     proof,
                     metrics.traffic(),

@@ -4,6 +4,7 @@ import dev.keel.broker.access.AccessEnforcer;
 import dev.keel.broker.access.EndSigner;
 import dev.keel.broker.delivery.Subscriptions;
 import dev.keel.broker.identity.DiskIdentity;
+import dev.keel.broker.identity.DurableWatermarks;
 import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.broker.limits.RequestWaits;
 import dev.keel.broker.liveness.MajorityProof;
@@ -98,6 +99,7 @@ final class DataPlane implements RpcHandler {
       Network network,
       DiskIdentity identity,
       WatermarkExchange watermarks,
+      DurableWatermarks durableWatermarks,
       SegmentStore store,
       MajorityProof proof,
       TrafficMetrics traffic,
@@ -124,6 +126,7 @@ final class DataPlane implements RpcHandler {
             identity.disk(),
             identity.boot(),
             store,
+            durableWatermarks,
             peers,
             router,
             traffic,
@@ -274,6 +277,8 @@ final class DataPlane implements RpcHandler {
       case DeleteCopy deleteCopy -> replicaHandler.deleteCopy(deleteCopy, deleteCopy.replyTo(done));
       case ReadCopy readCopy -> replicaHandler.readCopy(readCopy, readCopy.replyTo(done));
       case DropPermits drop -> subscriptions.dropPermits(drop.groups(), drop.replyTo(done));
+      case DataRequest.SaveWatermarks save ->
+          replicaHandler.saveWatermarks(save, save.replyTo(done));
       case DataRequest.CheckWatermarks check -> checkWatermarks(check, check.replyTo(done));
       case DataRequest.SeekEach seeks -> replicaHandler.seekEach(seeks, seeks.replyTo(done));
       case DataRequest.GetCopyEnd get ->

@@ -1,14 +1,20 @@
 package dev.keel.broker.identity;
 
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Result;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.rpc.WatermarkExchange;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends this broker's flush watermark to its peers and remembers theirs, for the startup rollback
@@ -17,7 +23,7 @@ import java.util.function.LongSupplier;
  * <p>The peers' watermarks have files of their own. Saving them in the journal would raise this
  * broker's watermark, and an idle cluster would never stop writing.
  */
-public final class WatermarkTracker {
+public final class WatermarkTracker implements DurableWatermarks {
   private static final Duration COLLECTION_PERIOD = Duration.ofMillis(200);
   private static final int COLLECTIONS_PER_SAVE = 4;
 
@@ -31,6 +37,7 @@ public final class WatermarkTracker {
   private final LoopWatermarkExchange onControl;
   private final LoopWatermarkExchange onData;
   private final PeerWatermarks peerWatermarks = new PeerWatermarks();
+  private final List<Callback<Done>> awaitingSave = new ArrayList<>();
   private long collections;
   private boolean publishing;
   private boolean unsaved;
@@ -53,7 +60,7 @@ public final class WatermarkTracker {
     return onControl;
   }
 
-  /** Unlike all else here, this belongs to the data loop. */
+  /** This belongs to the data loop, as do the methods of {@link DurableWatermarks}. */
   public WatermarkExchange dataWatermarks() {
     return onData;
   }
@@ -74,22 +81,38 @@ public final class WatermarkTracker {
     collect(() -> done.accept(peerWatermarks.of(peer)));
   }
 
+  @Override
+  public @Nullable FlushWatermark lastOf(DiskId peer) {
+    return onData.lastOf(peer);
+  }
+
+  @Override
+  public void save(List<FlushWatermark> relayed, Callback<Done> done) {
+    handOver(
+        () -> {
+          relayed.forEach(this::remember);
+          awaitingSave.add(done);
+          save();
+        });
+  }
+
   private void tick() {
     collect(++collections % COLLECTIONS_PER_SAVE == 0 ? this::save : () -> {});
   }
 
   private void collect(Runnable then) {
-    data.loop()
-        .execute(
-            () -> {
-              List<FlushWatermark> received = onData.takeReceived();
-              long units = data.journalUnits().getAsLong();
-              loop.execute(
-                  () -> {
-                    merge(received, units);
-                    then.run();
-                  });
-            });
+    data.loop().execute(() -> handOver(then));
+  }
+
+  /** Runs on the data loop, and {@code then} on the control loop. */
+  private void handOver(Runnable then) {
+    List<FlushWatermark> received = onData.takeReceived();
+    long units = data.journalUnits().getAsLong();
+    loop.execute(
+        () -> {
+          merge(received, units);
+          then.run();
+        });
   }
 
   /**
@@ -109,19 +132,40 @@ public final class WatermarkTracker {
   }
 
   private void save() {
-    if (unsaved && !saving) {
-      unsaved = false;
-      saving = true;
-      List<FlushWatermark> watermarks = peerWatermarks.all();
-      diskLoop.execute(
-          () -> {
-            boolean saved = files.save(watermarks);
-            loop.execute(
-                () -> {
-                  saving = false;
-                  unsaved |= !saved;
-                });
-          });
+    if (saving) {
+      return;
+    }
+    List<Callback<Done>> served = List.copyOf(awaitingSave);
+    awaitingSave.clear();
+    if (!unsaved) {
+      answer(served, true);
+      return;
+    }
+    unsaved = false;
+    saving = true;
+    List<FlushWatermark> watermarks = peerWatermarks.all();
+    diskLoop.execute(
+        () -> {
+          boolean saved = files.save(watermarks);
+          answer(served, saved);
+          loop.execute(
+              () -> {
+                saving = false;
+                unsaved |= !saved;
+                if (!awaitingSave.isEmpty()) {
+                  save();
+                }
+              });
+        });
+  }
+
+  private void answer(List<Callback<Done>> served, boolean saved) {
+    if (!served.isEmpty()) {
+      Result<Done> result =
+          saved
+              ? Result.ok(Done.DONE)
+              : Result.refused(ErrorCode.DISK_FULL, "The broker's disk is full.");
+      data.loop().execute(() -> served.forEach(done -> done.complete(result)));
     }
   }
 }

@@ -6,8 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Bounds how long a committed record waits for its slower follower before streams are told of it:
- * one to two periods. One timer serves all of a broker's segments, and runs only while one waits.
+ * Bounds how long a record that a majority has flushed waits for its slowest replica, before it is
+ * acknowledged and streams are told of it: one to two periods. One timer serves all of a broker's
+ * segments, and runs only while one waits.
  */
 final class AnnouncementTimer {
   private static final long SHORTEST_PERIOD_NANOS = Duration.ofMillis(10).toNanos();
@@ -60,8 +61,8 @@ final class AnnouncementTimer {
       loop.schedule(period(), this::tick);
     }
     for (Pending pending : overdue) {
-      if (!pending.writer().isClosed() && pending.writer().announced() < pending.position()) {
-        pending.writer().announce(pending.position());
+      if (pending.writer().announced() < pending.position()) {
+        pending.writer().stopWaitingFor(pending.position());
       }
     }
   }

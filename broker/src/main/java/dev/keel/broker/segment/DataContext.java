@@ -1,5 +1,6 @@
 package dev.keel.broker.segment;
 
+import dev.keel.broker.identity.DurableWatermarks;
 import dev.keel.broker.monitoring.TrafficMetrics;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.DiskId;
@@ -19,6 +20,7 @@ public record DataContext(
     DiskId self,
     Boot boot,
     SegmentStore store,
+    DurableWatermarks watermarks,
     ConnectionPool peers,
     VnodeRouter router,
     TrafficMetrics traffic,

@@ -3,24 +3,21 @@ package dev.keel.broker.segment;
 import dev.keel.protocol.cluster.DiskId;
 
 /** A writer's record of how far one follower has replicated, like Raft's next and match indexes. */
-final class FollowerProgress {
+final class FollowerProgress extends ReplicaProgress {
   final SegmentWriter writer;
   final Replicator replicator;
 
   /** The position up to which batches have been sent. */
   long sent;
 
-  /** The position up to which the follower has acknowledged a flush, while not fenced. */
-  long flushed;
-
   /** Set once the follower is dropped or its writer has closed. It is sent nothing more. */
   boolean removed;
 
-  FollowerProgress(SegmentWriter writer, Replicator replicator) {
+  FollowerProgress(SegmentWriter writer, Replicator replicator, WatermarkBarrier barrier) {
+    super(writer.segment().start(), barrier);
     this.writer = writer;
     this.replicator = replicator;
     this.sent = writer.segment().start();
-    this.flushed = sent;
   }
 
   boolean isOn(DiskId disk) {

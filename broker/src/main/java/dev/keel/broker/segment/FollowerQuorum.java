@@ -6,10 +6,11 @@ import dev.keel.protocol.segment.Placement;
 import dev.keel.runtime.rpc.ConnectionPool;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
- * The followers of one segment's writer, and the position that a majority of the replicas has
- * flushed.
+ * The followers of one segment's writer, and the position up to which its records may be
+ * acknowledged.
  */
 final class FollowerQuorum {
   private final SegmentWriter writer;
@@ -18,6 +19,8 @@ final class FollowerQuorum {
   private final int size;
   private final int majority;
   private final List<FollowerProgress> followers = new ArrayList<>(2);
+  private final ReplicaProgress own;
+  private final List<ReplicaProgress> replicas = new ArrayList<>(3);
 
   FollowerQuorum(
       SegmentWriter writer, SegmentWriters owner, ConnectionPool peers, Placement placement) {
@@ -26,6 +29,8 @@ final class FollowerQuorum {
     this.peers = peers;
     this.size = placement.followers().size();
     this.majority = placement.majority();
+    this.own = new ReplicaProgress(writer.end(), owner.barrierAt(placement.writer()));
+    replicas.add(own);
     addFollowers(placement);
   }
 
@@ -33,8 +38,10 @@ final class FollowerQuorum {
   void addFollowers(Placement placement) {
     for (DiskId disk : placement.followers()) {
       if (!includes(disk)) {
-        FollowerProgress follower = new FollowerProgress(writer, owner.replicatorTo(disk));
+        FollowerProgress follower =
+            new FollowerProgress(writer, owner.replicatorTo(disk), owner.barrierAt(disk));
         followers.add(follower);
+        replicas.add(follower);
         peers.watch(disk);
         if (follower.sent < writer.end()) {
           follower.replicator.markLagging(follower);
@@ -97,6 +104,22 @@ final class FollowerQuorum {
     return followers.size() == size;
   }
 
+  void markLateIfBehind(long position) {
+    followers.stream()
+        .filter(follower -> follower.flushed < position)
+        .forEach(follower -> follower.replicator.markLate());
+  }
+
+  /** Whether every follower has been sent the records up to a position, and should answer soon. */
+  boolean allAreDue(long position) {
+    for (FollowerProgress follower : followers) {
+      if (follower.sent < position || follower.replicator.isLate()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Whether too few replicas are reachable to commit anything more. */
   boolean isMajorityUnreachable() {
     long reachable =
@@ -115,27 +138,62 @@ final class FollowerQuorum {
     return anyFull && 1 + others < majority;
   }
 
-  /** How far a majority has flushed, the writer's own copy included, and at least {@code known}. */
-  long flushedOnMajority(long flushedHere, long known) {
-    long reached =
-        flushedHere > known && isOnMajority(flushedHere, flushedHere) ? flushedHere : known;
-    for (FollowerProgress follower : followers) {
-      if (follower.flushed > reached && isOnMajority(follower.flushed, flushedHere)) {
-        reached = follower.flushed;
+  void flushedLocally(long position) {
+    own.flushed = position;
+  }
+
+  long flushedLocally() {
+    return own.flushed;
+  }
+
+  /** How far every replica has flushed, the writer's own copy included. */
+  long flushedEverywhere() {
+    return Math.min(own.flushed, flushedOnAll());
+  }
+
+  /** How far a majority has flushed, and at least {@code known}. */
+  long flushedOnMajority(long known) {
+    return onMajority(replica -> replica.flushed, known);
+  }
+
+  /**
+   * How far records may be acknowledged, and at least {@code known}. One restored disk cannot take
+   * a record that all have flushed. It can take one that only two have, so each of those must have
+   * the other's watermark on disk, which proves the rollback.
+   */
+  long committable(long known) {
+    return onMajority(replica -> replica.witnessed, Math.max(known, flushedEverywhere()));
+  }
+
+  /** Has the holders of the records between these positions flush each other's watermarks. */
+  void witness(long committed, long flushedOnMajority) {
+    List<DiskId> holders =
+        followers.stream()
+            .filter(follower -> follower.flushed > committed)
+            .map(follower -> follower.replicator.disk())
+            .toList();
+    for (ReplicaProgress replica : replicas) {
+      if (replica.flushed > committed) {
+        replica.witness(Math.min(replica.flushed, flushedOnMajority), holders, writer::advance);
       }
+    }
+  }
+
+  private long onMajority(ToLongFunction<ReplicaProgress> positionOf, long known) {
+    long reached = known;
+    for (ReplicaProgress candidate : replicas) {
+      long position = positionOf.applyAsLong(candidate);
+      int holders = 0;
+      for (ReplicaProgress replica : replicas) {
+        holders += positionOf.applyAsLong(replica) >= position ? 1 : 0;
+      }
+      reached = holders >= majority ? Math.max(reached, position) : reached;
     }
     return reached;
   }
 
-  private boolean isOnMajority(long position, long flushedHere) {
-    int holders = flushedHere >= position ? 1 : 0;
-    for (FollowerProgress follower : followers) {
-      holders += follower.flushed >= position ? 1 : 0;
-    }
-    return holders >= majority;
-  }
-
   private void release(FollowerProgress follower) {
+    replicas.remove(follower);
     follower.replicator.remove(follower);
     peers.unwatch(follower.replicator.disk());
   }

@@ -16,6 +16,7 @@ import dev.keel.protocol.wire.DataRequest.FillCopy;
 import dev.keel.protocol.wire.DataRequest.MeasureCopies;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.protocol.wire.DataRequest.Replicate;
+import dev.keel.protocol.wire.DataRequest.SaveWatermarks;
 import dev.keel.protocol.wire.DataRequest.Seek;
 import dev.keel.protocol.wire.DataRequest.SeekEach;
 import dev.keel.protocol.wire.Notice;
@@ -74,6 +75,10 @@ public final class ReplicaRequestHandler {
       }
     }
     store.afterFlush(() -> done.ok(new Replicate.Rejections(rejections)));
+  }
+
+  public void saveWatermarks(SaveWatermarks request, Callback<Done> done) {
+    context.watermarks().save(request.relayed(), done);
   }
 
   /**

@@ -49,6 +49,7 @@ final class Replicator {
   private boolean reading;
   private boolean paused;
   private boolean full;
+  private boolean late;
 
   Replicator(DataContext context, DiskId disk) {
     this.context = context;
@@ -70,6 +71,15 @@ final class Replicator {
   /** Whether the follower's latest reply said that its disk is full. */
   boolean isFull() {
     return full;
+  }
+
+  /** Whether a segment has given up waiting for the follower since its latest reply. */
+  boolean isLate() {
+    return late;
+  }
+
+  void markLate() {
+    late = true;
   }
 
   boolean acceptsAppends() {
@@ -137,6 +147,7 @@ final class Replicator {
             result -> {
               inFlightBytes -= bytes;
               inFlightMessages--;
+              late = false;
               if (!appends.isEmpty()) {
                 sending.request();
               }

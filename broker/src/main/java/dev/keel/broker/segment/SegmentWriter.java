@@ -58,11 +58,12 @@ final class SegmentWriter implements SegmentTail {
   private Segment segment;
   private TopicSettings settings;
   private long end;
-  private long flushedLocally;
+  private long flushedOnMajority;
+  private long overdue;
   private long committed;
   private long announced;
 
-  /** Since when the commit position has been behind the end without moving. */
+  /** Since when {@link #flushedOnMajority} has been behind the end without moving. */
   private long awaitingCommitNanos;
 
   private long bytes;
@@ -82,7 +83,7 @@ final class SegmentWriter implements SegmentTail {
     this.settings = open.settings();
     this.deduplicator = new ProducerDeduplicator(segment.keys(), maxRecordBytes);
     this.end = segment.start();
-    this.flushedLocally = end;
+    this.flushedOnMajority = end;
     this.committed = end;
     this.announced = end;
     this.lastTimestampMillis = open.notBeforeMillis();
@@ -158,7 +159,7 @@ final class SegmentWriter implements SegmentTail {
       done.ok(Done.DONE);
     } else if (stopping
         || bytes > MAX_BYTES_TO_REPLACE_FOLLOWER
-        || flushedLocally < committed
+        || quorum.flushedLocally() < committed
         || !quorum.canDrop(disk, committed)) {
       done.refuse(ErrorCode.CONFLICT, "The segment cannot do without that follower.");
     } else {
@@ -223,35 +224,53 @@ final class SegmentWriter implements SegmentTail {
     return meter.read(topic, segment.id(), period);
   }
 
-  /** Commits as far as a majority has flushed, and acknowledges the requests up to there. */
+  /** Commits as far as the quorum allows, and acknowledges the requests up to there. */
   void advance() {
     if (closed) {
       return;
     }
-    long before = committed;
-    committed = quorum.flushedOnMajority(flushedLocally, committed);
+    long flushedBefore = flushedOnMajority;
+    flushedOnMajority = quorum.flushedOnMajority(flushedOnMajority);
+    committed = quorum.committable(committed);
     while (!pendingAcks.isEmpty() && pendingAcks.getFirst().end() <= committed) {
       completeAck(pendingAcks.removeFirst(), Result.ok(Done.DONE));
     }
     if (stopping && pendingAcks.isEmpty()) {
       close();
     }
-    // A permit covers only what every follower has, and waiting for the slower follower is quicker
-    // than asking the gate.
-    if (committed > before) {
+    // Waiting for the slowest replica is mostly quicker than a flush of the watermarks, and than
+    // asking the gate, since a permit covers only what every follower has.
+    boolean awaitsAll = !closed && quorum.allAcceptAppends();
+    if (!closed && committed < flushedOnMajority && (!awaitsAll || isOneLate())) {
+      quorum.witness(committed, flushedOnMajority);
+    }
+    announce(
+        awaitsAll && !tailListeners.isEmpty()
+            ? Math.min(committed, Math.max(overdue, quorum.flushedOnAll()))
+            : committed);
+    if (flushedOnMajority > flushedBefore) {
       long now = context.loop().nanoTime();
       owner.announcementTimer().noteCommitTime(now - awaitingCommitNanos);
       awaitingCommitNanos = now;
-    }
-    boolean awaitsAll = !closed && !tailListeners.isEmpty() && quorum.allAcceptAppends();
-    announce(awaitsAll ? Math.min(committed, quorum.flushedOnAll()) : committed);
-    if (committed > Math.max(before, announced)) {
-      owner.announcementTimer().add(this, committed);
+      if (flushedOnMajority > announced) {
+        owner.announcementTimer().add(this, flushedOnMajority);
+      }
     }
   }
 
+  private boolean isOneLate() {
+    return quorum.flushedEverywhere() < overdue || !quorum.allAreDue(flushedOnMajority);
+  }
+
+  /** The records up to {@code position} have waited long enough for the slowest replica. */
+  void stopWaitingFor(long position) {
+    overdue = Math.max(overdue, position);
+    quorum.markLateIfBehind(position);
+    advance();
+  }
+
   /** Tells the streams of the committed records up to {@code position}. */
-  void announce(long position) {
+  private void announce(long position) {
     List<Batch> fresh = new ArrayList<>(2);
     while (!unannounced.isEmpty() && unannounced.getFirst().end() <= position) {
       fresh.add(unannounced.removeFirst());
@@ -292,7 +311,7 @@ final class SegmentWriter implements SegmentTail {
     bytes += batch.records().length();
     batches++;
     context.traffic().produced(batch);
-    if (batch.position() == committed) {
+    if (batch.position() == flushedOnMajority) {
       awaitingCommitNanos = context.loop().nanoTime();
     }
     unannounced.add(batch);
@@ -301,7 +320,7 @@ final class SegmentWriter implements SegmentTail {
         .store()
         .afterFlush(
             () -> {
-              flushedLocally = batch.end();
+              quorum.flushedLocally(batch.end());
               advance();
             });
     quorum.offer(batch);

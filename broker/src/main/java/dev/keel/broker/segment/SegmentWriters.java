@@ -29,6 +29,7 @@ public final class SegmentWriters implements ConnectionPool.Listener {
   private final DataContext context;
   private final Map<SegmentId, SegmentWriter> writing = new LinkedHashMap<>();
   private final Map<DiskId, Replicator> replicators = new HashMap<>();
+  private final Map<DiskId, WatermarkBarrier> barriers = new HashMap<>();
   private final LoadShedder shedder;
   private final LoadReporter loads;
   private final AppendAdmission admission;
@@ -159,13 +160,13 @@ public final class SegmentWriters implements ConnectionPool.Listener {
 
   /**
    * A writer that cannot reach a majority can commit nothing, so it abandons its segment and its
-   * clients look up the successor. Committed records stop waiting for a follower that is down.
+   * clients look up the successor. Records stop waiting for a follower that is down.
    */
   @Override
   public void down(DiskId peer) {
     abandonAll(SegmentWriter::isMajorityUnreachable);
     writing.values().stream()
-        .filter(writer -> writer.announced() < writer.committed())
+        .filter(writer -> writer.announced() < writer.end())
         .toList()
         .forEach(SegmentWriter::advance);
   }
@@ -193,6 +194,10 @@ public final class SegmentWriters implements ConnectionPool.Listener {
 
   Replicator replicatorTo(DiskId disk) {
     return replicators.computeIfAbsent(disk, unused -> new Replicator(context, disk));
+  }
+
+  WatermarkBarrier barrierAt(DiskId disk) {
+    return barriers.computeIfAbsent(disk, unused -> new WatermarkBarrier(context, disk));
   }
 
   void addUncommittedBytes(int bytes) {

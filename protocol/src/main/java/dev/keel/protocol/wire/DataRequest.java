@@ -153,6 +153,14 @@ public sealed interface DataRequest<R> extends Request<R> {
   record CheckWatermarks(List<FlushWatermark> watermarks)
       implements DataRequest<Done>, BetweenBrokers {}
 
+  /**
+   * Has a replica flush the watermarks that it has received, among them the caller's, and these
+   * too.
+   */
+  @Tag(170)
+  record SaveWatermarks(List<FlushWatermark> relayed)
+      implements DataRequest<Done>, BetweenBrokers {}
+
   /** Reads whole batches of a replica's copy. Unless it is urgent, it may wait for its turn. */
   @Tag(112)
   record ReadCopy(SegmentId segment, long from, long until, int maxBytes, boolean urgent)

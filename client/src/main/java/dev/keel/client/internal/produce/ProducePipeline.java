@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * order.
  */
 final class ProducePipeline {
-  private static final int MAX_BATCHES_IN_FLIGHT = 8;
+  private static final int MAX_BATCHES_IN_FLIGHT = 12;
   private static final int PACKING_BYTES = 12;
   private static final Failure RANGE_MERGED =
       Failure.refused(ErrorCode.MOVED, "The range has been merged.");

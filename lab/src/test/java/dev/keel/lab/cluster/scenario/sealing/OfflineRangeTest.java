@@ -331,10 +331,19 @@ class OfflineRangeTest {
   }
 
   private List<SimBroker> twoReplicasThatSpareTheRaftGroups(Segment of) {
-    List<DiskId> two = of.placement().replicas().subList(0, 2);
-    assertThat(map.replicaSets().values())
-        .allMatch(
-            set -> 2 * set.disks().stream().filter(two::contains).count() < set.disks().size());
+    List<DiskId> three = of.placement().replicas();
+    List<DiskId> two =
+        three.reversed().stream()
+            .map(spared -> three.stream().filter(disk -> !disk.equals(spared)).toList())
+            .filter(
+                pair ->
+                    map.replicaSets().values().stream()
+                        .allMatch(
+                            set ->
+                                2 * set.disks().stream().filter(pair::contains).count()
+                                    < set.disks().size()))
+            .findFirst()
+            .orElseThrow();
     return two.stream().map(cluster::withDisk).toList();
   }
 

@@ -153,10 +153,8 @@ class OrphanedTailTest {
     assertThat(export(tail)).containsExactly("a2");
   }
 
-  /** The writer had not yet saved the watermark that came with the acknowledgment. */
   @ParameterizedTest
   @ValueSource(ints = {1_000, 0})
-  @ExpectedToFail(bug = 116, with = "the listed tails", cases = 2)
   void andThoughTheirHolderCrashedAtOnce(int millisToLive) {
     sealWithoutTheWriter(() -> cluster.runFor(Duration.ofMillis(millisToLive)), "a2");
 
@@ -164,6 +162,38 @@ class OrphanedTailTest {
     cluster.runFor(Duration.ofSeconds(30));
 
     assertThat(status().orphanedTails()).as("the listed tails").hasSize(1);
+  }
+
+  @Test
+  void andThoughItIsTheWriterThatIsRestored() {
+    bystander.machine().kill();
+    cluster.runFor(WHILE);
+    Drive.Copy backup = writer.machine().drive().copy();
+    cluster.publish("arrivals", "a2");
+    follower.machine().cutPower();
+    writer.machine().drive().restore(backup);
+    writer.start();
+    bystander.start();
+    cluster.publish("arrivals", "a4");
+
+    follower.start();
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(status().orphanedTails()).hasSize(1);
+  }
+
+  /** The writer's disk is slow, so the followers alone hold the record. */
+  @Test
+  void orOneOfTwoFollowers() {
+    cluster.publish("arrivals", "a1");
+    cluster.runFor(WHILE);
+    Drive.Copy backup = follower.machine().drive().copy();
+    writer.machine().drive().setUsualFlush(WHILE, WHILE);
+    cluster.publish("arrivals", "a2");
+    cluster.brokers().forEach(broker -> broker.machine().cutPower());
+    follower.machine().drive().restore(backup);
+
+    assertThat(follower.wouldBeQuarantinedBy(bystander)).isTrue();
   }
 
   /** The first run is the control: the writer has died before the record is sent. */
