@@ -109,11 +109,15 @@ public final class BrokerNode {
             new WatermarkTracker.LoopProgress(dataLoop, storage.segments()::journalUnits));
     var addresses =
         new Membership.Addresses(
-            settings.advertised(), settings.http(), settings.seeds(), settings.zone(), settings.kafka());
+            settings.advertised(),
+            settings.http(),
+            settings.seeds(),
+            settings.zone(),
+            settings.kafka());
     var localDisk =
         new Membership.LocalDisk(
             identity, disk, diskLoop, watermarkTracker, new DirectoryStamp(disk));
-            
+
     var proof = new MajorityProof();
     authenticator.doubtTokensWhen(() -> whyTokensAreInDoubt(proof));
     var accessList = new AccessListStore(authenticator, controlLoop, disk, diskLoop);

@@ -237,6 +237,14 @@ public final class ConnectionPool {
     connection(peer).addWatches(1);
   }
 
+  /** Another process has given the peer up, so a watcher is asked before any call is slow. */
+  public void doubt(DiskId peer) {
+    PeerConnection connection = byDisk.get(peer);
+    if (connection != null) {
+      connection.doubt();
+    }
+  }
+
   /** Undoes one {@link #watch}. */
   public void unwatch(DiskId peer) {
     connection(peer).addWatches(-1);

@@ -91,6 +91,7 @@ final class PeerConnection implements Connection.Handler {
   private long now;
   private long usedAt;
   private long reusedUntil;
+  private long doubtedUntil;
   private long keptAliveAt = Long.MIN_VALUE;
 
   PeerConnection(Shared shared, @Nullable DiskId peer, Supplier<Optional<Address>> address) {
@@ -163,7 +164,8 @@ final class PeerConnection implements Connection.Handler {
     boolean awaited = watches > 0 || !calls.isEmpty();
     return state != State.DOWN
         && detector.doublings() == 0
-        && ((awaited && detector.isSlow()) || (reliesOnWatcher() && isEstablished()));
+        && ((awaited && (detector.isSlow() || now < doubtedUntil))
+            || (reliesOnWatcher() && isEstablished()));
   }
 
   /**
@@ -184,6 +186,10 @@ final class PeerConnection implements Connection.Handler {
     if (change > 0) {
       hurryIfDown();
     }
+  }
+
+  void doubt() {
+    doubtedUntil = now + shared.timeouts().ping();
   }
 
   void hurryIfDown() {

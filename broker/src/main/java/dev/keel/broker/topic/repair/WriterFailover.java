@@ -52,6 +52,7 @@ public final class WriterFailover {
   /** In a large cluster this broker seldom has a connection to the writer yet. */
   private void checkWriter(Topic topic, ActiveRange range) {
     DiskId writer = range.writer();
+    context.replicas().doubt(writer);
     if (context.replicas().isDown(writer)) {
       failOverIfDown(writer);
     } else if (beingChecked.add(writer)) {
