@@ -21,7 +21,7 @@ No rival was built. These were reasoned through:
 
 - **A false alarm** comes if a witness restarts five times or more between its fence and the audit, the holder hears one of those later boots, and the witness is then lost before the audit. So it does if the holder was away for five restarts before the fence.
 - **After `keel topic revive`** there are no witnesses. So every tail is reported, even one that nobody acknowledged, and once for each holder.
-- **A listed tail may end with records that were resent**, and so are in the topic too. A batch keeps only its last sequence number, so they cannot be matched ([114](bugs/114-resent-records-in-a-tail.md)).
+- **A listed tail may end with records that were resent**, and so are in the topic too. `republish` leaves out those that it can prove to be ([114](bugs/114-resent-records-in-a-tail.md)).
 - **The entries of a disk that never returns stay** until their topics are deleted: one for each segment that was fenced without it.
 - A rollback also takes back Raft entries. Nothing here recovers those.
 

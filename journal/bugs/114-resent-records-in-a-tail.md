@@ -4,9 +4,11 @@
 
 **Cause:** A copy does not say which of its records were acknowledged. It needs a revival or a restored disk, since no other tail is listed.
 
-**Open:** Three ways were reasoned through, and none was built. The producers' table proves nothing, since later records raise a producer's number past the lost ones. Equal contents prove nothing, since two records may be equal.
-A search of the later segments for the producer's batches could work, but a batch keeps only its last number, a resend may be batched anew, and it may come a day later. Leaving out a record on a guess would lose it.
+**Fix:** `republish` searches the later segments for the tail's producers (`ResentRecordSearch`). A batch keeps only its last number, but that bounds the number of each of its records. A record is left out only if
+its bound proves it a resend and its contents are equal too, so none is lost on a guess. A producer now keeps the ends of its batches when it resends, which makes the bound decide for each of its own resends.
 
-**Test:** `OrphanedTailTest.aRecordThatItsProducerResentIsNotAmongThem` is expected to fail.
+Some resends are still stored twice: those that come over an hour after the range's first later record, or after the command; and those that a named producer's successor batches with new records while it also writes other ranges.
 
-**Cost:** none.
+**Test:** `OrphanedTailTest.aRecordThatItsProducerResentIsNotAmongThem` and `anEqualRecordThatWasAcknowledgedIsStillAmongThem`.
+
+**Cost:** `republish` has the vnode's leader read up to an hour of the range. A resend is not merged into larger batches. Protocol: `FindResent`.

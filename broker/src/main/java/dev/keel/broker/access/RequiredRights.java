@@ -113,6 +113,7 @@ final class RequiredRights {
       case TopicRequest.Resolve resolve -> Requirement.of(on(topic, CONSUME));
       case TopicRequest.SkipMissing skip -> Requirement.of(on(topic, CONSUME));
       case TopicRequest.CheckAcknowledged check -> Requirement.of(on(topic, CONSUME));
+      case TopicRequest.FindResent find -> Requirement.of(on(topic, CONSUME));
       case TopicRequest.ReadOrphans read -> Requirement.of(on(topic, CONSUME));
       case TopicRequest.DescribeTopic describe -> Requirement.of(on(topic, DESCRIBE));
       case TopicRequest.MeasureLag measure -> Requirement.of(on(topic, DESCRIBE));

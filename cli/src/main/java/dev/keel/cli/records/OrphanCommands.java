@@ -1,5 +1,6 @@
 package dev.keel.cli.records;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -20,9 +21,11 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.OrphanedTail;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -62,6 +65,7 @@ public final class OrphanCommands {
   @Command(
       description = {
         "Publish orphaned records to their topic again, with their keys, values and headers.",
+        "It leaves out those that their producers have sent again.",
         "For a day, each is stored only once: you may repeat it, or name every tail of a segment."
       },
       footer = "  keel orphans republish arrivals/7/5d1c0a9be3f24c61")
@@ -72,11 +76,17 @@ public final class OrphanCommands {
     try (InternalClient client = server.connect()) {
       for (List<OrphanedTail> tails : byBeginning(find(client.clusterAdmin(), names))) {
         OrphanedRecords orphans = recordsOf(client.clusterAdmin(), tails);
-        // A record always gets the same producer and number, so it is stored only once.
-        long beginning = orphans.position();
-        String name = "orphans-" + tails.getFirst().segment().number() + "-" + beginning;
+        Set<Long> resent =
+            client
+                .clusterAdmin()
+                .findResent(Collections.max(tails, comparingLong(OrphanedTail::to)))
+                .join();
+        orphans.leaveOut(resent);
         while (orphans.findIntact()) {
+          // A record always gets the same producer and number, so it is stored only once.
           long from = orphans.position();
+          long beginning = orphans.afterLastLeftOut();
+          String name = "orphans-" + tails.getFirst().segment().number() + "-" + beginning;
           try (Producer producer =
               client.producer(ProducerOptions.DEFAULT.named(name, from - beginning))) {
             orphans.readIntact(records -> publish(producer, records));

@@ -3,6 +3,7 @@ package dev.keel.cli.records;
 import dev.keel.client.ReadRecord;
 import dev.keel.protocol.topic.OrphanedTail;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
@@ -16,6 +17,8 @@ final class OrphanedRecords {
   private final long end;
   private long position;
   private long damaged;
+  private Set<Long> leftOut = Set.of();
+  private long afterLastLeftOut;
 
   /** The tails must begin at one position. {@code reader} gives no record where one is damaged. */
   OrphanedRecords(
@@ -24,6 +27,16 @@ final class OrphanedRecords {
     this.reader = reader;
     this.end = tails.stream().mapToLong(OrphanedTail::to).max().orElseThrow();
     this.position = tails.getFirst().from();
+    this.afterLastLeftOut = position;
+  }
+
+  void leaveOut(Set<Long> positions) {
+    leftOut = positions;
+  }
+
+  /** The position after the last record that it has left out, or else the tails' first. */
+  long afterLastLeftOut() {
+    return afterLastLeftOut;
   }
 
   long position() {
@@ -38,13 +51,16 @@ final class OrphanedRecords {
   /** Passes any damaged records, and says whether an intact one follows. */
   boolean findIntact() {
     while (position < end && next().isEmpty()) {
-      position++;
-      damaged++;
+      if (leftOut.contains(position++)) {
+        afterLastLeftOut = position;
+      } else {
+        damaged++;
+      }
     }
     return position < end;
   }
 
-  /** Reads on to the next damaged record, or the end. */
+  /** Reads on to the next record that is damaged or left out, or the end. */
   void readIntact(Consumer<List<ReadRecord>> each) {
     for (List<ReadRecord> records = next(); !records.isEmpty(); records = next()) {
       each.accept(records);
@@ -53,6 +69,18 @@ final class OrphanedRecords {
   }
 
   private List<ReadRecord> next() {
+    if (leftOut.contains(position)) {
+      return List.of();
+    }
+    List<ReadRecord> records = read();
+    int wanted = 0;
+    while (wanted < records.size() && !leftOut.contains(position + wanted)) {
+      wanted++;
+    }
+    return records.subList(0, wanted);
+  }
+
+  private List<ReadRecord> read() {
     return tails.stream()
         .filter(tail -> position < tail.to())
         .map(tail -> reader.apply(tail, position))

@@ -13,6 +13,7 @@ import dev.keel.protocol.topic.TopicName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -28,12 +29,22 @@ class OrphanedRecordsTest {
     assertThat(read("a.c", ".b.de")).isEqualTo("0:abcde, 0 damaged");
   }
 
+  @Test
+  void aRecordThatIsLeftOutIsNoDamage() {
+    assertThat(read(Set.of(1L, 4L), "abcde")).isEqualTo("0:a 2:cd, 0 damaged");
+  }
+
   private static String read(String... copies) {
+    return read(Set.of(), copies);
+  }
+
+  private static String read(Set<Long> leftOut, String... copies) {
     List<OrphanedTail> tails =
         IntStream.range(0, copies.length).mapToObj(i -> tail(i, copies[i].length())).toList();
     var orphans =
         new OrphanedRecords(
             tails, (tail, from) -> recordAt(copies[tails.indexOf(tail)], from.intValue()));
+    orphans.leaveOut(leftOut);
     List<String> runs = new ArrayList<>();
     while (orphans.findIntact()) {
       StringBuilder run = new StringBuilder(orphans.position() + ":");

@@ -8,6 +8,7 @@ import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.ProducerHistory;
@@ -207,6 +208,30 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
     public TopicName topic() {
       return tail.topic();
     }
+  }
+
+  /**
+   * Reads on through a topic, for the batches of some producers that may hold records of an
+   * orphaned tail again.
+   *
+   * @param lastSequences the number of each producer's last record in the tail
+   * @param untilMillis the search of a range ends at a later timestamp
+   */
+  @Tag(290)
+  record FindResent(
+      TopicName topic,
+      TopicId id,
+      Map<ProducerId, Long> lastSequences,
+      StepFunction from,
+      long untilMillis)
+      implements TopicRequest<FindResent.Page> {
+    /**
+     * One step of the search.
+     *
+     * @param next where to go on; empty at the end
+     * @param timestampMillis that of the first batch that was read, or {@link Long#MAX_VALUE}
+     */
+    public record Page(List<Batch> batches, StepFunction next, long timestampMillis) {}
   }
 
   /** Succeeds too if the tail is gone already. */

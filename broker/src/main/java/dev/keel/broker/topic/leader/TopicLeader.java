@@ -289,6 +289,11 @@ public final class TopicLeader {
       case ReplaceFollower replaceFollower ->
           followerReplacement.chooseReplacement(replaceFollower, replaceFollower.replyTo(done));
       case ReadOrphans read -> orphans.read(read, read.replyTo(done));
+      case TopicRequest.FindResent find ->
+          withTopic(
+              find.topic(),
+              done,
+              topic -> positionResolver.findResent(topic, find, find.replyTo(done)));
       case DiscardOrphans discard -> orphans.discard(discard.tail(), discard.replyTo(done));
       case Locate locate -> locator.locate(locate, locate.replyTo(done));
       case TopicRequest.IdentifyTopic identify ->

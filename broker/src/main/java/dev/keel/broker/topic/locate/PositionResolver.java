@@ -14,6 +14,7 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.topic.Lag;
 import dev.keel.protocol.topic.ResolvedStart;
 import dev.keel.protocol.topic.SegmentLocation;
@@ -22,6 +23,7 @@ import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.DataRequest.GetCopyEnd;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.protocol.wire.DataRequest.Seek;
+import dev.keel.protocol.wire.TopicRequest.FindResent;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -29,6 +31,8 @@ import java.util.function.BiConsumer;
 public final class PositionResolver {
   /** A caller's "now" may be a little ahead of the writers', so it is made to wait for them. */
   private static final long MAX_WAIT_MILLIS = 2_000;
+
+  private static final int SEARCH_BYTES = 512 << 10;
 
   private static final Failure NOT_YET =
       Failure.refused(ErrorCode.UNAVAILABLE, "The topic has not quite reached that time.");
@@ -100,6 +104,68 @@ public final class PositionResolver {
           }
         },
         done.delegateFailure(ranges -> done.ok(Done.DONE)));
+  }
+
+  /** Reads some of the next segment of the first keys that have one. */
+  public void findResent(Topic topic, FindResent request, Callback<FindResent.Page> done) {
+    if (!topic.id().equals(request.id()) || request.from().isEmpty()) {
+      done.fail(DecodedCursor.foreignTo(topic.name()));
+      return;
+    }
+    Callback<StepFunction> bounded =
+        done.delegateFailure(
+            from ->
+                done.<List<SegmentLocation>>delegateFailure(
+                        locations -> {
+                          SegmentLocation location = locations.getFirst();
+                          Callback<Long> ended =
+                              done.delegateFailure(
+                                  end -> searchForResent(request, from, location, end, done));
+                          if (location.isActive()) {
+                            acknowledgedEnd(
+                                topic,
+                                topic.rangeAt(location.range().from()),
+                                Long.MIN_VALUE,
+                                ended);
+                          } else {
+                            ended.ok(location.end());
+                          }
+                        })
+                    .complete(topic.locations(from)));
+    bounded.complete(DecodedCursor.bounded(request.from()).map(topic::skipMissing));
+  }
+
+  private void searchForResent(
+      FindResent request,
+      StepFunction from,
+      SegmentLocation location,
+      long end,
+      Callback<FindResent.Page> done) {
+    StepFunction otherKeys = KeySet.ALL.minus(location.keys()).select(from);
+    long position = Math.max(location.start(), location.keys().select(from).lowest());
+    if (position >= end) {
+      done.ok(new FindResent.Page(List.of(), otherKeys, Long.MAX_VALUE));
+      return;
+    }
+    askReplicas(
+        location,
+        new ReadCopy(location.segment(), position, end, SEARCH_BYTES, true),
+        done.delegateFailure(
+            read -> {
+              Batch last = read.batches().getLast();
+              done.ok(
+                  new FindResent.Page(
+                      read.batches().stream()
+                          .filter(
+                              batch ->
+                                  batch.lastSequence() - batch.count()
+                                      < request.lastSequences().getOrDefault(batch.producer(), 0L))
+                          .toList(),
+                      last.timestampMillis() > request.untilMillis()
+                          ? otherKeys
+                          : from.max(location.keys().at(last.end())),
+                      read.batches().getFirst().timestampMillis()));
+            }));
   }
 
   /** An offline range has no writer, so its lag is estimated from the copy that survives. */

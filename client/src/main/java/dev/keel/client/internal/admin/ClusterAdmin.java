@@ -58,6 +58,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -318,6 +319,12 @@ public final class ClusterAdmin {
                 done.delegateFailure(read -> done.ok(unpack(tail, read.batches(), from)))));
   }
 
+  /** The positions of a tail's records that are in the topic too, since they were sent again. */
+  public CompletableFuture<Set<Long>> findResent(OrphanedTail tail) {
+    requireNonNull(tail);
+    return session.submit(done -> new ResentRecordSearch(session, tail, done).start());
+  }
+
   /** Gives up an orphaned tail for good. */
   public CompletableFuture<Done> discardOrphans(OrphanedTail tail) {
     requireNonNull(tail);
@@ -467,7 +474,7 @@ public final class ClusterAdmin {
                         : Result.ok(Lag.NONE))));
   }
 
-  private static List<ReadRecord> unpack(OrphanedTail tail, List<Batch> batches, long from) {
+  static List<ReadRecord> unpack(OrphanedTail tail, List<Batch> batches, long from) {
     TopicId topicId = tail.segment().topic();
     List<ReadRecord> records = new ArrayList<>();
     for (Batch batch : batches) {

@@ -34,6 +34,9 @@ final class PendingRecord {
   /** The number of the first segment at which an attempt ended without a refusal. */
   long triedSince = NEVER_TRIED;
 
+  /** The last number of the batch in which it may be stored, or 0. */
+  long triedThrough;
+
   /** The topic of that segment. */
   private @Nullable TopicId triedIn;
 

@@ -121,10 +121,14 @@ final class ProducePipeline {
     long previous = inFlight.isEmpty() ? 0 : inFlight.getLast().records.getLast().sequence;
     InFlightBatch batch = new InFlightBatch();
     int bytes = 0;
+    // A resend keeps the ends of its batches, so that it can be matched with an orphaned tail.
+    long triedThrough = unsent.getFirst().triedThrough;
     do {
       batch.records.add(unsent.removeFirst());
       bytes += (int) batch.records.getLast().size + PACKING_BYTES;
-    } while (!unsent.isEmpty() && bytes + unsent.getFirst().size <= maxBytes);
+    } while (!unsent.isEmpty()
+        && bytes + unsent.getFirst().size <= maxBytes
+        && unsent.getFirst().triedThrough == triedThrough);
     inFlight.add(batch);
     inFlightWindow.send(pack(batch.records, bytes, previous), result -> answered(batch, result));
     enqueueIfReady();
@@ -203,7 +207,10 @@ final class ProducePipeline {
 
   private void requeue(List<PendingRecord> records, boolean maybeStored) {
     if (maybeStored) {
-      records.forEach(record -> record.markMaybeStoredIn(segment()));
+      for (PendingRecord record : records) {
+        record.markMaybeStoredIn(segment());
+        record.triedThrough = records.getLast().sequence;
+      }
     }
     records.stream().filter(record -> !record.completed).forEach(unacknowledged::add);
   }

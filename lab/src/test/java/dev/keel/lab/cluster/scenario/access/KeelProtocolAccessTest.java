@@ -194,6 +194,9 @@ class KeelProtocolAccessTest {
         row(new TopicRequest.Resolve(TOPIC, StartPosition.EARLIEST), topic(CONSUME)),
         row(new TopicRequest.SkipMissing(TOPIC, StepFunction.ZERO), topic(CONSUME)),
         row(new TopicRequest.CheckAcknowledged(TOPIC, NO_TOPIC, StepFunction.ZERO), topic(CONSUME)),
+        row(
+            new TopicRequest.FindResent(TOPIC, NO_TOPIC, Map.of(), StepFunction.ZERO, 0),
+            topic(CONSUME)),
         row(new TopicRequest.ReadOrphans(tail, 0), topic(CONSUME)),
         row(new TopicRequest.DescribeTopic(TOPIC), topic(DESCRIBE)),
         row(new TopicRequest.MeasureLag(TOPIC, NO_TOPIC, StepFunction.ZERO), topic(DESCRIBE)),

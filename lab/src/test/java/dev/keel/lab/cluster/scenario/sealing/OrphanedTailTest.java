@@ -15,6 +15,7 @@ import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.cluster.Ring;
+import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.TopicName;
@@ -25,13 +26,14 @@ import dev.keel.protocol.wire.DataRequest.MeasureCopies;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.simulator.Drive;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -199,7 +201,6 @@ class OrphanedTailTest {
   /** The first run is the control: the writer has died before the record is sent. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedToFail(bug = 114, with = "the records to republish", cases = 2)
   void aRecordThatItsProducerResentIsNotAmongThem(boolean reachesTheWriter) {
     var producer = cluster.client().producer();
     sealWithoutTheWriter(
@@ -220,7 +221,51 @@ class OrphanedTailTest {
     OrphanedTail tail =
         cluster.awaitStatus(status -> !status.orphanedTails().isEmpty()).orphanedTails().getFirst();
     assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsOnlyOnce("resent");
-    assertThat(export(tail)).as("the records to republish").containsExactly("a2", "a3");
+    assertThat(toRepublish(tail)).as("the records to republish").containsExactly("a2", "a3");
+  }
+
+  /** Its numbers have gaps, its records are all equal, and it sends more before it can resend. */
+  @Test
+  void anEqualRecordThatWasAcknowledgedIsStillAmongThem() {
+    var producer = cluster.client().producer();
+    cluster.await(cluster.admin().split("arrivals", Bytes.utf8("a")));
+    SimBroker holder =
+        cluster.withDisk(
+            cluster.describe("arrivals").ranges().stream()
+                .filter(range -> range.keys().contains(KeyRange.hash(Bytes.utf8("a"))))
+                .findFirst()
+                .orElseThrow()
+                .placement()
+                .writer());
+    SimBroker restored = cluster.othersThan(holder).getFirst();
+    SimBroker away = cluster.othersThan(holder).getLast();
+    away.machine().kill();
+    cluster.runFor(WHILE);
+    Drive.Copy backup = restored.machine().drive().copy();
+    cluster.await(producer.send("arrivals", "a", "same"));
+    restored.machine().pause();
+    for (int i = 0; i < 4; i++) {
+      Stream.of("a", "b", "c", "d", "e")
+          .forEach(
+              key -> {
+                var unused = producer.send("arrivals", key, "same");
+              });
+      cluster.runFor(Duration.ofMillis(50));
+      if (i == 1) {
+        holder.machine().kill();
+      }
+    }
+    restored.machine().drive().restore(backup);
+    restored.start();
+    away.start();
+    cluster.await(producer.send("arrivals", "a", "same"));
+    cluster.await(cluster.admin().merge("arrivals", Bytes.utf8("a")));
+    holder.start();
+    OrphanedTail tail =
+        cluster.awaitStatus(status -> !status.orphanedTails().isEmpty()).orphanedTails().getFirst();
+
+    assertThat(tail.records()).isGreaterThan(2);
+    assertThat(toRepublish(tail)).containsExactly("same");
   }
 
   /** A seal records only the last few boots of a witness, and this one writes more in each. */
@@ -493,6 +538,15 @@ class OrphanedTailTest {
 
   private List<String> export(OrphanedTail tail) {
     return SimCluster.valuesOf(cluster.await(cluster.admin().readOrphans(tail, tail.from())));
+  }
+
+  private List<String> toRepublish(OrphanedTail tail) {
+    Set<Long> resent = cluster.await(cluster.admin().findResent(tail));
+    List<String> values = export(tail);
+    return IntStream.range(0, values.size())
+        .filter(i -> !resent.contains(tail.from() + i))
+        .mapToObj(values::get)
+        .toList();
   }
 
   private ClusterStatus status() {

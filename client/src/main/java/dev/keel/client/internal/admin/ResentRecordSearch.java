@@ -1,0 +1,147 @@
+package dev.keel.client.internal.admin;
+
+import dev.keel.client.ReadRecord;
+import dev.keel.client.RecordId;
+import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.Bytes;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.topic.OrphanedTail;
+import dev.keel.protocol.wire.TopicRequest.FindResent;
+import dev.keel.protocol.wire.TopicRequest.ReadOrphans;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/**
+ * Finds the records of an orphaned tail that their producers sent again, and so are in the topic.
+ *
+ * <p>A batch keeps only its last number. But numbers rise, so that bounds each earlier record's. A
+ * later record whose bound is within its producer's numbers in the tail is a resend, and its
+ * contents say of which record. Equal records of one producer can stand for each other.
+ */
+final class ResentRecordSearch {
+  /** How far the search goes beyond the first later record: the longest that a producer retries. */
+  private static final long SPAN_MILLIS = Duration.ofHours(1).toMillis();
+
+  private record Contents(
+      ProducerId producer, Bytes key, Bytes value, Map<String, String> headers) {
+    static Contents of(Batch batch, ReadRecord record) {
+      return new Contents(batch.producer(), record.key(), record.value(), record.headers());
+    }
+  }
+
+  private final ClientSession session;
+  private final OrphanedTail tail;
+  private final Callback<Set<Long>> done;
+  private final Map<ProducerId, Long> lastSequences = new HashMap<>();
+  private final LongSummaryStatistics keyHashes = new LongSummaryStatistics();
+
+  /** By id, since the two halves of a merged range may each read the same batch. */
+  private final Map<Contents, Set<RecordId>> resends = new HashMap<>();
+
+  /** {@code done} gets the positions of those records in the tail. */
+  ResentRecordSearch(ClientSession session, OrphanedTail tail, Callback<Set<Long>> done) {
+    this.session = session;
+    this.tail = tail;
+    this.done = done;
+  }
+
+  void start() {
+    readTail(
+        tail.from(),
+        (batch, records) -> {
+          lastSequences.put(batch.producer(), batch.lastSequence());
+          records.forEach(record -> keyHashes.accept(KeyRange.hash(record.key())));
+        },
+        () ->
+            search(
+                lastSequences.isEmpty()
+                    ? StepFunction.NONE
+                    : new StepFunction.Builder()
+                        .add(keyHashes.getMin(), keyHashes.getMax() + 1, tail.from())
+                        .build(),
+                Long.MAX_VALUE));
+  }
+
+  private void search(StepFunction from, long firstMillis) {
+    if (from.isEmpty()) {
+      match();
+      return;
+    }
+    long untilMillis = Math.min(firstMillis, Long.MAX_VALUE - SPAN_MILLIS) + SPAN_MILLIS;
+    session.call(
+        new FindResent(tail.topic(), tail.segment().topic(), lastSequences, from, untilMillis),
+        done.delegateFailure(
+            page -> {
+              page.batches().forEach(this::noteResends);
+              search(page.next(), Math.min(firstMillis, page.timestampMillis()));
+            }));
+  }
+
+  private void noteResends(Batch batch) {
+    long lastInTail = lastSequences.getOrDefault(batch.producer(), 0L);
+    long bound = batch.lastSequence() - batch.count();
+    for (ReadRecord record : recordsOf(batch)) {
+      if (++bound <= lastInTail) {
+        resends
+            .computeIfAbsent(Contents.of(batch, record), unused -> new HashSet<>())
+            .add(record.id());
+      }
+    }
+  }
+
+  private void match() {
+    Map<Contents, List<Long>> equal = new HashMap<>();
+    readTail(
+        resends.isEmpty() ? tail.to() : tail.from(),
+        (batch, records) -> {
+          for (int i = 0; i < records.size(); i++) {
+            Contents contents = Contents.of(batch, records.get(i));
+            if (resends.containsKey(contents)) {
+              equal
+                  .computeIfAbsent(contents, unused -> new ArrayList<>())
+                  .add(batch.position() + i);
+            }
+          }
+        },
+        () -> {
+          Set<Long> resent = new HashSet<>();
+          resends.forEach(
+              (contents, ids) ->
+                  equal.getOrDefault(contents, List.of()).reversed().stream()
+                      .limit(ids.size())
+                      .forEach(resent::add));
+          done.ok(resent);
+        });
+  }
+
+  /** Passes over damage. */
+  private void readTail(long from, BiConsumer<Batch, List<ReadRecord>> each, Runnable next) {
+    if (from >= tail.to()) {
+      next.run();
+      return;
+    }
+    session.call(
+        new ReadOrphans(tail, from),
+        done.delegateFailure(
+            read -> {
+              read.batches().forEach(batch -> each.accept(batch, recordsOf(batch)));
+              readTail(
+                  read.batches().isEmpty() ? from + 1 : read.batches().getLast().end(), each, next);
+            }));
+  }
+
+  private List<ReadRecord> recordsOf(Batch batch) {
+    return ClusterAdmin.unpack(tail, List.of(batch), batch.position());
+  }
+}
