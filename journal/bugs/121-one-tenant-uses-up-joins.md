@@ -9,6 +9,8 @@ A token could use up a vnode's [memory for groups](69-fine-cursors.md) in the sa
 and a seventh to add a member. A fixed quota would waste most of a vnode that has one tenant. With this rule a flood leaves an eighth of what it found free, and whoever holds less than the flood can still add members.
 [Replacing a member](129-budget-below-use.md) needs no room.
 
-**Test:** `RunawayMemberTest.oneCallerOfAGatewayLeavesRoomForAnother`, whose joins now name their owners as a gateway's do; `GroupBudgetTest.anOwnerThatTakesAllThatItCanLeavesRoomForAnother`; `GroupOwnershipTest`.
+The siblings have the same rule. An owner leaves free an eighth as many producers' names as it holds in a vnode, and a seventh as many ranges, and a topic's limit on names is for each owner.
 
-**Cost:** a new field in `Join`, in its Raft entry and in the snapshot. An owner that is alone can use seven eighths of the budget, and not all. Beside a flood, an owner that holds over a quarter of a vnode can make no more groups there.
+**Test:** `RunawayMemberTest.oneCallerOfAGatewayLeavesRoomForAnother`, whose joins now name their owners as a gateway's do; `GroupBudgetTest.anOwnerThatTakesAllThatItCanLeavesRoomForAnother`; `GroupOwnershipTest`; `ProducerBudgetTest.anOwnerThatTakesAll*`.
+
+**Cost:** a new field in `Join`, `ClaimName` and `CreateTopic`, in their Raft entries and in the snapshot. An owner that is alone can use about seven eighths of each budget, and not all. Beside a flood, an owner that holds over a quarter of a vnode can make no more groups there.

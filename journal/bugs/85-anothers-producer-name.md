@@ -4,7 +4,7 @@
 
 **Cause:** a name or an id belonged to the topic, whoever used it.
 
-**Fix:** a broker hashes every producer's identity with the owner of the caller's token (`ProducerOwnership`), and the gateways do so for their callers. The owner is the token's name,
+**Fix:** a broker hashes every producer's identity with the owner of the caller's token (`Ownership`), and the gateways do so for their callers. The owner is the token's name,
 unless `keel token create --owner` gives another, so a replacement token can still take over from the old one.
 
 **Test:** `ProducerOwnershipTest`, and `TokenIsolationIT.twoTokensOfOneTopicShareNoProducerNames`.

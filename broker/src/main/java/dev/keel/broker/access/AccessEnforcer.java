@@ -10,7 +10,6 @@ import dev.keel.protocol.search.SearchQuery;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest;
-import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
 import dev.keel.protocol.wire.RequestTimeouts;
@@ -119,7 +118,7 @@ public final class AccessEnforcer implements RpcHandler {
 
   private <R> void authorize(
       ServerConnection caller, Principal principal, Request<R> sent, Callback<R> done) {
-    Request<R> request = ProducerOwnership.apply(principal.owner(), sent);
+    Request<R> request = Ownership.apply(principal.owner(), sent);
     Failure refusal = rights.of(request).enforce(principal);
     // A heartbeat tells its sender nothing new, and refusing it could expire a good member.
     if (refusal == null && !(request instanceof Request.Heartbeat)) {
@@ -135,8 +134,6 @@ public final class AccessEnforcer implements RpcHandler {
       case TopicRequest.Locate locate
           when principal.may(Permission.topic(Right.CONSUME, locate.topic().value())) ->
           forward(caller, locate, found -> signer.sign(locate.topic(), found), done);
-      case GroupRequest.Join join when principal.owner() != null ->
-          forward(caller, join.by(principal.owner()), joined -> joined, done);
       case VnodeRequest.ListTopics list -> forward(caller, list, topicsOf(principal)::filter, done);
       case VnodeRequest.ListGroups list -> forward(caller, list, groupsOf(principal)::filter, done);
       case VnodeRequest.SearchTopics search ->

@@ -29,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +40,7 @@ class ProducerBudgetTest {
       new Placement(new DiskId(1), new Boot(1), List.of(new DiskId(2), new DiskId(3)));
 
   private final VnodeState state = new VnodeState(MetadataSettings.DEFAULT, () -> {});
+  private @Nullable String owner;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -127,18 +129,48 @@ class ProducerBudgetTest {
         .isEqualTo(29);
   }
 
+  @Test
+  void anOwnerThatTakesAllTheNamesThatItCanLeavesSomeForAnother() {
+    Topic shared = create("arrivals", 1);
+    owner = "flood";
+    for (Topic topic : List.of(shared, create("departures", 4))) {
+      IntStream.range(0, 60_000).forEach(i -> claim(topic, i));
+    }
+    assertThat(claim(shared, -1)).isFalse();
+    state.restore(state.snapshot());
+
+    owner = "tenant";
+
+    assertThat(IntStream.range(-5_000, 0).filter(i -> claim(shared, i)).count()).isEqualTo(5_000);
+  }
+
+  @Test
+  void anOwnerThatTakesAllTheRangesThatItCanLeavesSomeForAnother() {
+    owner = "flood";
+    for (int ranges = 1024; ranges > 0; ranges /= 2) {
+      for (int i = 0; apply(creation(ranges + "-" + i, ranges)); i++) {
+        state.restore(state.snapshot());
+      }
+    }
+
+    owner = "tenant";
+
+    assertThat(apply(creation("arrivals", 1024))).isTrue();
+  }
+
   private Topic create(String name, int ranges) {
     assertThat(apply(creation(name, ranges))).isTrue();
     return List.copyOf(state.topics().all()).getLast();
   }
 
-  private static TopicCommand creation(String name, int ranges) {
+  private TopicCommand creation(String name, int ranges) {
     return new TopicCommand.Create(
         new TopicName(name),
         new TopicId(name.hashCode()),
         TopicSettings.DEFAULT,
         Collections.nCopies(ranges, PLACEMENT),
-        0);
+        0,
+        owner);
   }
 
   /** Their identities in batches. */
@@ -149,7 +181,8 @@ class ProducerBudgetTest {
   }
 
   private boolean claim(Topic topic, int name) {
-    var request = new ClaimName(topic.name(), new ProducerId(name), 1, SequenceRules.DEFAULT);
+    var request =
+        new ClaimName(topic.name(), new ProducerId(name), 1, SequenceRules.DEFAULT, owner);
     return apply(new TopicCommand.Claim(topic.id(), request, 0));
   }
 

@@ -36,7 +36,7 @@ record TopicEndpoints(ClusterAdmin admin) {
         RequestFields.ofBody(
             request, "minRanges", "retentionMs", "retentionBytes", "segmentBytes", "segmentMs");
     CompletableFuture<TopicDescription> created =
-        admin.createTopic(topic, changed(TopicSettings.DEFAULT, given));
+        admin.createTopic(topic, changed(TopicSettings.DEFAULT, given), request.caller().owner());
     return PendingResponse.changing(
         toJson(
             created.exceptionallyCompose(

@@ -8,6 +8,7 @@ import dev.keel.gateway.api.ScopedListings;
 import dev.keel.gateway.json.GroupJson;
 import dev.keel.protocol.access.Right;
 import dev.keel.protocol.topic.TopicDescription;
+import dev.keel.runtime.access.Principal;
 import io.grpc.ServerServiceDefinition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,11 +23,11 @@ import keel.v1.Topic;
 record AdminService(ClusterAdmin admin) {
   ServerServiceDefinition bind(CallResources resources) {
     return new ServiceBinder(AdminGrpc.getServiceDescriptor(), resources)
-        .changing(
+        .changingAs(
             AdminGrpc.getCreateTopicMethod(),
             Topic.parser(),
             RpcAccess.topic(Right.ADMIN, Topic::getName),
-            this::create)
+            caller -> topic -> create(topic, caller))
         .changing(
             AdminGrpc.getAlterTopicMethod(),
             Topic.parser(),
@@ -69,9 +70,9 @@ record AdminService(ClusterAdmin admin) {
         .build();
   }
 
-  private CompletableFuture<Topic> create(Topic topic) {
+  private CompletableFuture<Topic> create(Topic topic, Principal caller) {
     return admin
-        .createTopic(topic.getName(), changed(TopicSettings.DEFAULT, topic))
+        .createTopic(topic.getName(), changed(TopicSettings.DEFAULT, topic), caller.owner())
         .thenApply(AdminService::topicOf);
   }
 

@@ -2,14 +2,22 @@ package dev.keel.protocol.topic;
 
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rule for names of topics and groups, which keeps them safe in URLs, shells and file names.
  */
 public final class NameRules {
-  public static final int MAX_LENGTH = 200;
+  private static final int MAX_LENGTH = 200;
 
   private NameRules() {}
+
+  /** For the owner of an access token, as a request names it. A broker's own are no valid names. */
+  public static void requireOwner(@Nullable String owner) {
+    if (owner != null && owner.length() > MAX_LENGTH) {
+      throw KeelException.refused(ErrorCode.BAD_REQUEST, "The owner's name is too long.");
+    }
+  }
 
   /** Throws a {@link KeelException} unless {@code name} will do for a {@code kind} of thing. */
   public static void require(String kind, String name) {

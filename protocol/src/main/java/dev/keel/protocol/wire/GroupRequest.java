@@ -58,9 +58,7 @@ public sealed interface GroupRequest<R> extends VnodeRequest<R> {
         throw KeelException.refused(
             ErrorCode.BAD_REQUEST, "A member must name from 1 to " + MAX_TOPICS + " topics.");
       }
-      if (owner != null && owner.length() > NameRules.MAX_LENGTH) {
-        throw KeelException.refused(ErrorCode.BAD_REQUEST, "The owner's name is too long.");
-      }
+      NameRules.requireOwner(owner);
     }
 
     /** A join that has seen no generation yet. */

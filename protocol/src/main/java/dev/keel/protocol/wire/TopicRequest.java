@@ -18,6 +18,7 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.SequenceRules;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.Lag;
+import dev.keel.protocol.topic.NameRules;
 import dev.keel.protocol.topic.OfflineRange;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.ResolvedStart;
@@ -51,8 +52,18 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
    * CONFLICT} once the vnode has made more {@code deletions}, so a resend cannot undo one of them.
    */
   @Tag(202)
-  record CreateTopic(TopicName topic, TopicSettings settings, long deletions)
-      implements TopicRequest<TopicDescription> {}
+  record CreateTopic(
+      TopicName topic, TopicSettings settings, long deletions, @Nullable String owner)
+      implements TopicRequest<TopicDescription> {
+
+    public CreateTopic {
+      NameRules.requireOwner(owner);
+    }
+
+    public CreateTopic(TopicName topic, TopicSettings settings, long deletions) {
+      this(topic, settings, deletions, null);
+    }
+  }
 
   /** Fails with {@code CONFLICT} unless the topic's settings are still of this version. */
   @Tag(203)
@@ -153,10 +164,21 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
    * name's floor, or if there is no room for a new name.
    *
    * @param first the number of its first record
+   * @param owner whose share a new name takes, as in a {@link GroupRequest.Join}
    */
   @Tag(260)
-  record ClaimName(TopicName topic, ProducerId name, long first, SequenceRules rules)
-      implements TopicRequest<NameClaim> {}
+  record ClaimName(
+      TopicName topic, ProducerId name, long first, SequenceRules rules, @Nullable String owner)
+      implements TopicRequest<NameClaim> {
+
+    public ClaimName {
+      NameRules.requireOwner(owner);
+    }
+
+    public ClaimName(TopicName topic, ProducerId name, long first, SequenceRules rules) {
+      this(topic, name, first, rules, null);
+    }
+  }
 
   /**
    * All of a named producer's records, from the first that it claimed, are stored {@code below} a

@@ -358,7 +358,12 @@ public final class TopicLeader {
         .leadership()
         .propose(
             new TopicCommand.Create(
-                request.topic(), id, request.settings(), placements, request.deletions()),
+                request.topic(),
+                id,
+                request.settings(),
+                placements,
+                request.deletions(),
+                request.owner()),
             done.delegateFailure(made -> describe(request.topic(), done)));
   }
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     more
  * @param usedByMillis a time by which the name had last been used, or {@link ProducerTable#UNDATED}
  * @param recent only Kafka's producers have any
+ * @param owner a hash of the owner whose share it takes, or 0
  */
 public record NamedProducer(
     ProducerId name,
@@ -26,7 +27,8 @@ public record NamedProducer(
     StepFunction ahead,
     long usedByMillis,
     boolean outlivesTopic,
-    @Nullable RecentBatches recent) {
+    @Nullable RecentBatches recent,
+    long owner) {
   static NamedProducer of(ClaimName claim, long incarnation) {
     return new NamedProducer(
         claim.name(),
@@ -37,7 +39,12 @@ public record NamedProducer(
         StepFunction.NONE,
         ProducerTable.UNDATED,
         claim.rules().outlivesTopic(),
-        null);
+        null,
+        ownerOf(claim));
+  }
+
+  static long ownerOf(ClaimName claim) {
+    return claim.owner() == null ? 0 : ProducerId.named(claim.owner()).value();
   }
 
   /** The identity that its batches bear. */
@@ -62,7 +69,7 @@ public record NamedProducer(
     long raised = Math.max(next, sequence);
     StepFunction left = ahead.map(last -> last < raised ? StepFunction.ABSENT : last);
     return new NamedProducer(
-        name, incarnation, floor, losses, raised, left, usedByMillis, outlivesTopic, recent);
+        name, incarnation, floor, losses, raised, left, usedByMillis, outlivesTopic, recent, owner);
   }
 
   /**
@@ -79,7 +86,8 @@ public record NamedProducer(
         raised.ahead,
         usedByMillis,
         outlivesTopic,
-        recent);
+        recent,
+        owner);
   }
 
   /**
@@ -89,13 +97,13 @@ public record NamedProducer(
   NamedProducer afterLoss() {
     int counted = outlivesTopic ? losses : losses + 1;
     return new NamedProducer(
-        name, incarnation, next, counted, next, ahead, usedByMillis, outlivesTopic, recent);
+        name, incarnation, next, counted, next, ahead, usedByMillis, outlivesTopic, recent, owner);
   }
 
   NamedProducer sealed(KeyRange keys, long last) {
     StepFunction raised = last < next ? ahead : ahead.max(StepFunction.over(keys, last));
     return new NamedProducer(
-        name, incarnation, floor, losses, next, raised, usedByMillis, outlivesTopic, recent);
+        name, incarnation, floor, losses, next, raised, usedByMillis, outlivesTopic, recent, owner);
   }
 
   RecentBatches recentBatches() {
@@ -112,11 +120,12 @@ public record NamedProducer(
         ahead,
         usedByMillis,
         outlivesTopic,
-        recentBatches().with(end));
+        recentBatches().with(end),
+        owner);
   }
 
   NamedProducer dated(long millis) {
     return new NamedProducer(
-        name, incarnation, floor, losses, next, ahead, millis, outlivesTopic, recent);
+        name, incarnation, floor, losses, next, ahead, millis, outlivesTopic, recent, owner);
   }
 }

@@ -1,5 +1,6 @@
 package dev.keel.broker.topic.producers;
 
+import dev.keel.protocol.wire.TopicRequest.ClaimName;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -11,7 +12,9 @@ import java.util.function.ToLongFunction;
  * depends only on replicated state, so every replica enforces it alike as it applies an entry.
  */
 public final class ProducerBudget {
-  /** How many names a topic takes for each of its ranges, and how many rows it keeps. */
+  /**
+   * How many names of one owner a topic takes for each of its ranges, and how many rows it keeps.
+   */
   private static final long PER_RANGE = 50_000;
 
   /**
@@ -22,6 +25,9 @@ public final class ProducerBudget {
 
   private static final long NAMES_PER_VNODE = 90_000;
 
+  /** An owner of tokens leaves room for one name for so many of its own, for the other owners. */
+  private static final int OWN_PER_FREE = 8;
+
   /** A step of a named producer takes 16 bytes, and so does a row of an unnamed one. */
   private static final long STEPS_PER_VNODE = 400_000;
 
@@ -30,9 +36,14 @@ public final class ProducerBudget {
   private ProducerBudget() {}
 
   /** Whether a topic has room for a new name. {@code all} are the tables of its vnode. */
-  public static boolean hasRoomForName(ProducerTable table, int ranges, List<ProducerTable> all) {
-    return table.names() < Math.min(PER_RANGE * ranges, NAMES_PER_TOPIC)
-        && all.stream().mapToLong(ProducerTable::names).sum() < NAMES_PER_VNODE;
+  public static boolean hasRoomForName(
+      ClaimName claim, ProducerTable table, int ranges, List<ProducerTable> all) {
+    long owner = NamedProducer.ownerOf(claim);
+    long own =
+        claim.owner() == null ? 0 : all.stream().mapToLong(each -> each.namesOf(owner)).sum();
+    long free = NAMES_PER_VNODE - all.stream().mapToLong(ProducerTable::names).sum();
+    return table.namesOf(owner) < Math.min(PER_RANGE * ranges, NAMES_PER_TOPIC)
+        && own < OWN_PER_FREE * free;
   }
 
   /**

@@ -61,6 +61,7 @@ public final class ProducerTable {
   private final SequencedMap<ProducerId, NamedProducer> names = new LinkedHashMap<>();
 
   private final Map<ProducerId, ProducerId> namesById = new HashMap<>();
+  private final Map<Long, Integer> namesByOwner = new HashMap<>();
   private final Deque<SegmentProducers> segments = new ArrayDeque<>(0);
   private StepFunction forgottenThrough = StepFunction.NONE;
   private long steps;
@@ -195,6 +196,8 @@ public final class ProducerTable {
       } else if (now.earliestMillis() - named.usedByMillis() > NAME_EXPIRY_MILLIS) {
         names.remove(named.name());
         namesById.remove(named.id());
+        namesByOwner.computeIfPresent(
+            named.owner(), (owner, count) -> count == 1 ? null : count - 1);
         steps -= named.weight();
       }
     }
@@ -251,6 +254,10 @@ public final class ProducerTable {
 
   long names() {
     return names.size();
+  }
+
+  long namesOf(long owner) {
+    return namesByOwner.getOrDefault(owner, 0);
   }
 
   long steps() {
@@ -312,5 +319,8 @@ public final class ProducerTable {
   private void put(NamedProducer named) {
     NamedProducer old = names.put(named.name(), named);
     steps += named.weight() - (old == null ? 0 : old.weight());
+    if (old == null) {
+      namesByOwner.merge(named.owner(), 1, Integer::sum);
+    }
   }
 }

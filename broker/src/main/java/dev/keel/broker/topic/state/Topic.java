@@ -37,6 +37,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of one topic: its active ranges, which always tile the key space, and its
@@ -61,6 +62,7 @@ public final class Topic {
   private StepFunction floor;
   private long splits;
   private boolean mustBeDeleted;
+  private @Nullable String owner;
 
   Topic(TopicSnapshotItem.TopicHeader topicHeader, MetadataSettings packing) {
     this.name = topicHeader.name();
@@ -82,6 +84,15 @@ public final class Topic {
 
   public TopicId id() {
     return id;
+  }
+
+  /** Whose share of the vnode it takes. */
+  @Nullable String owner() {
+    return owner;
+  }
+
+  void chargeTo(@Nullable String maker) {
+    owner = maker;
   }
 
   public TopicSettings settings() {
@@ -351,6 +362,9 @@ public final class Topic {
             List.copyOf(sharedFloors)));
     ranges.values().forEach(range -> out.accept(new TopicSnapshotItem.Active(name, range)));
     out.accept(new TopicSnapshotItem.Producers(name, producers.save()));
+    if (owner != null) {
+      out.accept(new TopicSnapshotItem.Owned(name, owner));
+    }
     sealedSegments.save(name, out);
     gaps.all().forEach(gap -> out.accept(new TopicSnapshotItem.Lost(name, gap)));
     skipped.forEach(skip -> out.accept(new TopicSnapshotItem.Skipped(name, skip)));

@@ -17,6 +17,7 @@ import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.TopicRequest;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The Raft commands that change a vnode's topics. The leader has already fixed every time and
@@ -33,8 +34,19 @@ public sealed interface TopicCommand {
       TopicId id,
       TopicSettings settings,
       List<Placement> placements,
-      long deletions)
-      implements TopicCommand {}
+      long deletions,
+      @Nullable String owner)
+      implements TopicCommand {
+
+    public Create(
+        TopicName topic,
+        TopicId id,
+        TopicSettings settings,
+        List<Placement> placements,
+        long deletions) {
+      this(topic, id, settings, placements, deletions, null);
+    }
+  }
 
   @Tag(2)
   record Alter(TopicName topic, TopicId id, long settingsVersion, TopicSettings settings)

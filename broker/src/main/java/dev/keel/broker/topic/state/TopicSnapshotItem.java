@@ -53,6 +53,10 @@ public sealed interface TopicSnapshotItem {
   @Tag(10)
   record MustBeDeleted(TopicName topic) implements TopicSnapshotItem {}
 
+  /** The owner of the access token that made the topic. */
+  @Tag(35)
+  record Owned(TopicName topic, String owner) implements TopicSnapshotItem {}
+
   @Tag(6)
   record PendingTask(DiskId replica, DataRequest.ReplicaTask task) implements TopicSnapshotItem {}
 

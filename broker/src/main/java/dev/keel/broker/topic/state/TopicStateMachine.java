@@ -40,6 +40,9 @@ public final class TopicStateMachine {
   /** Bounds the heap that a vnode's topics take, beside their producers and sealed segments. */
   private static final int MAX_RANGES = 30_000;
 
+  /** An owner of tokens leaves room for one range for so many of its own, for the other owners. */
+  private static final int OWN_RANGES_PER_FREE = 7;
+
   private static final Result<Done> NO_ROOM_FOR_RANGES =
       Result.refused(
           ErrorCode.CONFLICT,
@@ -210,7 +213,7 @@ public final class TopicStateMachine {
               + create.topic()
               + "' was being created: create it again if it is still wanted.");
     }
-    if (!hasRoomForRanges(create.placements().size())) {
+    if (!hasRoomForRanges(create.owner(), create.placements().size())) {
       return NO_ROOM_FOR_RANGES;
     }
     Topic topic =
@@ -232,6 +235,7 @@ public final class TopicStateMachine {
         create.placements(),
         0,
         0);
+    topic.chargeTo(create.owner());
     add(topic);
     producers.created(topic);
     return APPLIED;
@@ -247,8 +251,14 @@ public final class TopicStateMachine {
     return APPLIED;
   }
 
-  private boolean hasRoomForRanges(int more) {
-    return all().stream().mapToInt(topic -> topic.ranges().size()).sum() + more <= MAX_RANGES;
+  private boolean hasRoomForRanges(@Nullable String owner, int more) {
+    int free = MAX_RANGES - more;
+    int own = more;
+    for (Topic topic : all()) {
+      free -= topic.ranges().size();
+      own += Objects.equals(topic.owner(), owner) ? topic.ranges().size() : 0;
+    }
+    return (owner == null ? 0 : own) <= OWN_RANGES_PER_FREE * free;
   }
 
   private Result<Done> beginSeal(Topic topic, TopicCommand.BeginSeal begin) {
@@ -275,7 +285,7 @@ public final class TopicStateMachine {
           ErrorCode.CONFLICT,
           "That would leave fewer ranges than the topic's minRanges: lower that first.");
     }
-    if (change > 0 && !hasRoomForRanges(change)) {
+    if (change > 0 && !hasRoomForRanges(topic.owner(), change)) {
       return NO_ROOM_FOR_RANGES;
     }
     ending.forEach(range -> topic.put(range.sealedBy(plan)));
@@ -499,6 +509,8 @@ public final class TopicStateMachine {
           requireNonNull(byName.get(topic)).skipped().add(skip);
       case TopicSnapshotItem.MustBeDeleted(TopicName topic) ->
           requireNonNull(byName.get(topic)).markForDeletion();
+      case TopicSnapshotItem.Owned(TopicName topic, String owner) ->
+          requireNonNull(byName.get(topic)).chargeTo(owner);
       case TopicSnapshotItem.Tail(PossibleTail tail) -> tails.put(tail);
       case TopicSnapshotItem.PendingTask pendingTask ->
           replicaTasks.add(pendingTask.replica(), pendingTask.task());

@@ -35,7 +35,8 @@ public final class VnodeProducers {
   Result<Done> claim(Topic topic, TopicCommand.Claim claim) {
     ProducerTable table = topic.producers();
     if (table.named(claim.request().name()) == null
-        && !ProducerBudget.hasRoomForName(table, topic.ranges().size(), tables())) {
+        && !ProducerBudget.hasRoomForName(
+            claim.request(), table, topic.ranges().size(), tables())) {
       return Result.refused(
           ErrorCode.CONFLICT,
           "The topic remembers as many named producers as it can: use one of them, or wait until some have been silent for a day.");

@@ -65,6 +65,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends every administrative request: for the cluster, its topics, its groups and orphaned tails.
@@ -224,13 +225,19 @@ public final class ClusterAdmin {
 
   /** Succeeds too if the topic exists with these very settings. */
   public CompletableFuture<TopicDescription> createTopic(String topic, TopicSettings settings) {
+    return createTopic(topic, settings, null);
+  }
+
+  /** The same for a gateway's caller, whose token has that owner. */
+  public CompletableFuture<TopicDescription> createTopic(
+      String topic, TopicSettings settings, @Nullable String owner) {
     requireNonNull(topic);
     requireNonNull(settings);
     return conditionally(
         () ->
             session.<CountDeletions.Count>submit(
                 done -> session.call(new CountDeletions(new TopicName(topic)), done)),
-        count -> new CreateTopic(new TopicName(topic), settings, count.deletions()));
+        count -> new CreateTopic(new TopicName(topic), settings, count.deletions(), owner));
   }
 
   public CompletableFuture<TopicDescription> describeTopic(String topic) {

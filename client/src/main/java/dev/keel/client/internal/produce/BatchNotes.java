@@ -34,7 +34,8 @@ public final class BatchNotes {
 
   /** It comes first. If it skips numbers, no batch that ends among those can be noted any more. */
   public CompletableFuture<NameClaim> claim() {
-    return call(new ClaimName(topic, name, onWire(options.firstSequence()), terms.rules()));
+    return call(
+        new ClaimName(topic, name, onWire(options.firstSequence()), terms.rules(), terms.owner()));
   }
 
   /** Whether one of these records ended a batch before the producer's first number. */

@@ -43,6 +43,7 @@ final class NamedSequence {
   private final TopicName topic;
   private final ProducerId name;
   private final SequenceRules rules;
+  private final @Nullable String owner;
   private final Runnable onForgotten;
 
   /** From the first record that is not acknowledged, in order. */
@@ -61,13 +62,14 @@ final class NamedSequence {
       TopicName topic,
       ProducerId name,
       long first,
-      SequenceRules rules,
+      NameTerms terms,
       Runnable onForgotten) {
     this.session = session;
     this.topic = topic;
     this.name = name;
     this.storedBelow = first;
-    this.rules = rules;
+    this.rules = terms.rules();
+    this.owner = terms.owner();
     this.onForgotten = onForgotten;
   }
 
@@ -118,7 +120,7 @@ final class NamedSequence {
   private void claimBy(SequenceRules quoting, Duration limit, Callback<Done> done) {
     long first = storedBelow;
     session.call(
-        new ClaimName(topic, name, first, quoting),
+        new ClaimName(topic, name, first, quoting, owner),
         limit,
         done.delegateFailure(
             granted -> {

@@ -95,7 +95,7 @@ final class TopicAccumulator {
         name == null
             ? null
             : new NamedSequence(
-                session, topic, producer, lastSequence + 1, terms.rules(), this::claimAgain);
+                session, topic, producer, lastSequence + 1, terms, this::claimAgain);
   }
 
   void add(PendingRecord record) {

@@ -1,8 +1,10 @@
 package dev.keel.broker.access;
 
 import dev.keel.protocol.wire.DataRequest.Produce;
+import dev.keel.protocol.wire.GroupRequest.Join;
 import dev.keel.protocol.wire.Request;
 import dev.keel.protocol.wire.TopicRequest.ClaimName;
+import dev.keel.protocol.wire.TopicRequest.CreateTopic;
 import dev.keel.protocol.wire.TopicRequest.Locate;
 import dev.keel.protocol.wire.TopicRequest.MarkStored;
 import dev.keel.protocol.wire.TopicRequest.NoteBatch;
@@ -10,10 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each owner of access tokens its own producer identities. Whoever could send under another's
- * could have that producer's next records dropped as duplicates.
+ * could have that producer's next records dropped as duplicates. It also names the owner in the
+ * requests that take a share of a vnode.
  */
-final class ProducerOwnership {
-  private ProducerOwnership() {}
+final class Ownership {
+  private Ownership() {}
 
   @SuppressWarnings("unchecked") // Each case gives a request of its own type.
   static <R> Request<R> apply(@Nullable String owner, Request<R> request) {
@@ -26,8 +29,12 @@ final class ProducerOwnership {
           case Locate(var topic, var id, var from, var suspects, var producer)
               when producer != null ->
               new Locate(topic, id, from, suspects, producer.ownedBy(owner));
-          case ClaimName(var topic, var name, long first, var rules) ->
-              new ClaimName(topic, name.ownedBy(owner), first, rules);
+          case ClaimName claim ->
+              new ClaimName(
+                  claim.topic(), claim.name().ownedBy(owner), claim.first(), claim.rules(), owner);
+          case CreateTopic create ->
+              new CreateTopic(create.topic(), create.settings(), create.deletions(), owner);
+          case Join join -> join.by(owner);
           case MarkStored(var topic, var name, var claim, long below) ->
               new MarkStored(topic, name.ownedBy(owner), claim, below);
           case NoteBatch(var topic, var name, var end) ->
