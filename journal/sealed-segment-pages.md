@@ -44,7 +44,7 @@ The benchmark still rolls every topic hourly, which is half of its segments. A l
 
 ## What still grows
 
-- **The heap, by 29 bytes for each segment.** If that becomes the limit, the file is the next step.
+- **The heap, by 29 bytes for each segment.** [A budget](bugs/145-history-outside-every-budget.md) stops producers before it is full. To lift that limit, the file is the next step.
 - The journal holds the pages, so a start reads them. It rewrites them once each time that it has advanced by at least twice their size.
 - A new leader counts its segments, 8,192 in a turn, before it answers a request for status.
 - A vnode's split writes the child's pages to the journal in one turn.

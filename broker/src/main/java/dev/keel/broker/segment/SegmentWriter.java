@@ -339,7 +339,10 @@ final class SegmentWriter implements SegmentTail {
       rollRequested = true;
       context
           .router()
-          .call(new Roll(topic, segment.id()), REQUEST_TIMEOUT, result -> rollRequested = false);
+          .call(
+              new Roll(topic, segment.id(), true),
+              REQUEST_TIMEOUT,
+              result -> rollRequested = false);
     }
   }
 

@@ -81,6 +81,7 @@ final class VnodeLeader {
   private final GroupStateMachine groups;
   private final TopicLeader topicLeader;
   private final Coordinator coordinator;
+  private final HistoryBudget history;
   private final GroupLagSampler lag;
   private final long lastHash;
   private boolean resigned;
@@ -99,6 +100,7 @@ final class VnodeLeader {
     this.leadership = leadership;
     this.topics = state.topics();
     this.groups = state.groups();
+    this.history = new HistoryBudget(context.loop(), topics, this::historyBudgetBytes);
     this.lastHash = state.lastHash();
     int arcVersion = state.arcVersion();
     this.topicLeader =
@@ -127,6 +129,13 @@ final class VnodeLeader {
             () -> context.view().get().inMinority(),
             () -> context.view().get().isFullForMetadata(vnode),
             this::groupBudgetBytes);
+  }
+
+  private long historyBudgetBytes() {
+    ClusterMap map = context.view().get().map();
+    return HistoryBudget.limitFor(
+        context.metadata().heapBytes(),
+        GroupBudget.vnodesEach(map.ring().vnodes().size(), map.roster().size()));
   }
 
   private long groupBudgetBytes() {
@@ -175,6 +184,8 @@ final class VnodeLeader {
       return;
     }
     switch (request) {
+      case TopicRequest<?> tooMuch when history.refuses(tooMuch) ->
+          done.fail(HistoryBudget.EXHAUSTED);
       case TopicRequest<?> aboutTopic -> topicLeader.handle(aboutTopic, done);
       case GroupRequest<?> aboutGroup -> coordinator.handle(aboutGroup, reply, done);
       case ConfirmFetches confirm -> coordinator.confirm(confirm.claims(), confirm.replyTo(done));

@@ -93,9 +93,19 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   record Merge(TopicName topic, TopicId id, long layoutVersion, KeyRange range)
       implements TopicRequest<TopicDescription> {}
 
-  /** A writer asks for its segment to be sealed and followed by a new one. */
+  /**
+   * A writer asks for its segment to be sealed and followed by a new one.
+   *
+   * @param routine the segment is only large or old, and its writer can go on
+   */
   @Tag(208)
-  record Roll(TopicName topic, SegmentId segment) implements TopicRequest<Done>, BetweenBrokers {}
+  record Roll(TopicName topic, SegmentId segment, boolean routine)
+      implements TopicRequest<Done>, BetweenBrokers {
+
+    public Roll(TopicName topic, SegmentId segment) {
+      this(topic, segment, false);
+    }
+  }
 
   /** A {@link Roll} by which a writer sheds load. {@code to} writes the successor, if it is fit. */
   @Tag(230)

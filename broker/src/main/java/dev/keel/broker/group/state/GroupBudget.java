@@ -58,8 +58,12 @@ public final class GroupBudget {
 
   /** The limit at which the groups of all a broker's vnodes take a quarter of its heap at most. */
   public static long limitFor(long heapBytes, int vnodes, int brokers) {
-    int vnodesEach = Math.ceilDiv(vnodes * REPLICAS, Math.max(REPLICAS, brokers));
-    return Math.min(MAX_BYTES, heapBytes / 4 / vnodesEach);
+    return Math.min(MAX_BYTES, heapBytes / 4 / vnodesEach(vnodes, brokers));
+  }
+
+  /** How many vnodes a broker has replicas of. */
+  public static int vnodesEach(int vnodes, int brokers) {
+    return Math.ceilDiv(vnodes * REPLICAS, Math.max(REPLICAS, brokers));
   }
 
   long limitBytes() {

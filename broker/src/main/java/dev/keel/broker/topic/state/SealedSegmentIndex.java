@@ -52,6 +52,11 @@ public final class SealedSegmentIndex {
     return Stream.concat(pages.stream(), Stream.of(recent));
   }
 
+  /** About the heap that it takes, apart from the newest few segments. */
+  public long packedBytes() {
+    return pages.stream().mapToLong(page -> page.encoded().length()).sum();
+  }
+
   public int count() {
     return pages().mapToInt(SegmentPage::size).sum();
   }
