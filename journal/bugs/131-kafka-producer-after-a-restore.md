@@ -4,7 +4,7 @@
 
 **Cause:** the check for [gaps](03-kafka-gap-loses-records.md) expects the producer to send what is missing. After a restore that has been acknowledged, and never comes.
 
-**Fix:** a producer resends from its first unacknowledged batch. So the fifth refusal of one batch on a connection is final, and says why. The producer reports that batch as failed, and goes on in a new epoch.
+**Fix:** a producer resends from its first unacknowledged batch. So the vnode's leader makes the fifth refusal in a row of one batch final, and says why (`LastingGaps`). The producer reports that batch as failed, and goes on in a new epoch.
 
 **Test:** `IdempotentProduceTest.aBatchBehindAGapThatIsNeverFilledFailsAndTheNextEpochIsStored`.
 

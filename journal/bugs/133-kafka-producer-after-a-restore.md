@@ -5,8 +5,8 @@
 **Cause:** the restored vnode has an earlier number below which all is stored. The producer's next batch begins beyond it, so the fix of [3](03-kafka-gap-loses-records.md) refuses it with an error that clients retry.
 The batches in between were acknowledged, and never come again. Only a timeout makes the producer begin a new epoch.
 
-**Open:** no fix has been tried.
+**Fix:** that of [131](131-kafka-producer-after-a-restore.md), which is the same bug.
 
-**Test:** `IdempotentProduceTest.aProducerThatOutlivesARestoreGoesOn[2]`, expected to fail.
+**Test:** `IdempotentProduceTest.aProducerThatOutlivesARestoreGoesOn`.
 
 **Cost:** none.

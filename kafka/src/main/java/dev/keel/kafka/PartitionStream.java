@@ -1,5 +1,6 @@
 package dev.keel.kafka;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.keel.client.ProducerOptions;
@@ -44,14 +45,6 @@ final class PartitionStream {
           ErrorCode.CONFLICT,
           "The producer has sent some of these records before, under other numbers, and they may be stored.");
 
-  /** A producer resends only from its first unacknowledged batch, so it will not fill the gap. */
-  private static final int RESENDS_BEHIND_A_GAP = 4;
-
-  private static final Failure LASTING_GAP =
-      Failure.unknown(
-          ErrorCode.CONFLICT,
-          "The topic lacks earlier records of this producer, as after a restore from a backup.");
-
   private static final Failure EARLIER_FAILED =
       Failure.refused(ErrorCode.BAD_REQUEST, "An earlier batch has failed.");
 
@@ -86,11 +79,6 @@ final class PartitionStream {
 
   /** The lowest number that has failed since the last run began. The next must not skip it. */
   private long firstFailed = Long.MAX_VALUE;
-
-  /** The first number of the last run whose claim was refused, and how many began there before. */
-  private long gapBelow = -1;
-
-  private int resendsBehindGap;
 
   PartitionStream(ConnectionContext context, String topic, String name, @Nullable String owner) {
     this.context = context;
@@ -169,7 +157,7 @@ final class PartitionStream {
     return current;
   }
 
-  private CompletableFuture<?> note(
+  private static CompletableFuture<?> note(
       Run current, DecodedBatch batch, CompletableFuture<?> writable) {
     if (current.admitted == null) {
       current.admitted = writable.thenCompose(ready -> admit(current.notes, batch));
@@ -179,11 +167,9 @@ final class PartitionStream {
             ready -> current.notes.note(batch.lastNumber(), batch.fingerprints().getLast()));
   }
 
-  private CompletableFuture<Void> admit(BatchNotes notes, DecodedBatch first) {
+  private static CompletableFuture<Void> admit(BatchNotes notes, DecodedBatch first) {
     return notes
         .claim()
-        .exceptionallyComposeAsync(
-            thrown -> CompletableFuture.failedFuture(countGap(first, thrown)), context.thread())
         .thenCompose(
             claimed ->
                 first.beginsLaterEpoch()
@@ -197,21 +183,11 @@ final class PartitionStream {
             });
   }
 
-  /** A batch that fails for good makes the producer begin a new epoch, which may skip numbers. */
-  private Throwable countGap(DecodedBatch batch, Throwable thrown) {
-    if (KafkaErrors.ofProduce(thrown) != Errors.NOT_LEADER_OR_FOLLOWER) {
-      return thrown;
-    }
-    resendsBehindGap = batch.firstNumber() == gapBelow ? resendsBehindGap + 1 : 0;
-    gapBelow = batch.firstNumber();
-    return resendsBehindGap < RESENDS_BEHIND_A_GAP ? thrown : LASTING_GAP.toException();
-  }
-
   /** The batches behind one that is not admitted are not stored, so they may be sent again. */
   private static Throwable answerTo(Run current, DecodedBatch batch, Throwable thrown) {
-    String why = KafkaErrors.causeOf(thrown).getMessage();
     return batch.firstNumber() != current.firstNumber
-            && (RENUMBERED.message().equals(why) || LASTING_GAP.message().equals(why))
+            && requireNonNull(current.admitted).isCompletedExceptionally()
+            && KafkaErrors.ofProduce(thrown) == Errors.UNKNOWN_SERVER_ERROR
         ? EARLIER_FAILED.toException()
         : thrown;
   }

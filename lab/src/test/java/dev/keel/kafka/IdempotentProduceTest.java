@@ -19,7 +19,6 @@ import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SequenceRules;
 import dev.keel.runtime.access.Authenticator;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -202,7 +201,6 @@ class IdempotentProduceTest {
    */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedToFail(bug = 133, with = "the answer to a minute of retries", cases = 2)
   void aProducerThatOutlivesARestoreGoesOn(boolean restored) {
     cluster.createTopic(TOPIC);
     assertThat(answer(connect(), 0, 0, "a")).isEqualTo(Errors.NONE);

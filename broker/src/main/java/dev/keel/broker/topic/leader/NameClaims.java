@@ -20,6 +20,7 @@ final class NameClaims {
   private static final long MAX_SEQUENCE = Long.MAX_VALUE / 4 * 3;
 
   private final TopicContext context;
+  private final LastingGaps gaps = new LastingGaps();
 
   NameClaims(TopicContext context) {
     this.context = context;
@@ -34,7 +35,7 @@ final class NameClaims {
     } else if (request.rules().topic() != null && !topic.id().equals(request.rules().topic())) {
       done.fail(SequenceRules.TOPIC_REMADE);
     } else if (answer != null) {
-      done.complete(answer);
+      done.complete(gaps.review(request, answer));
     } else {
       var command = new TopicCommand.Claim(topic.id(), request, context.loop().random().nextLong());
       context
