@@ -13,7 +13,7 @@ UNCOPIED = 2  # Seconds: the most by which a third replica may lag behind the tw
 
 
 class Disasters:
-    """Needs what `Faults` does, and `complaints`."""
+    """Needs what `Faults` does."""
 
     def outage(self, _, seconds):
         """Two replicas of a range are down for longer than Kafka's producers retry. Other ranges and topics go on."""

@@ -11,7 +11,7 @@ OF_A_GROUP = ("freeze_member", "cut_member", "kill_member", "slow_members")
 
 
 class Faults:
-    """Needs `cluster`, `clients`, `facts` and `dice`."""
+    """Needs `cluster`, `clients`, `facts`, `dice` and `complaints`."""
 
     def kill(self, broker, seconds):
         self.cluster.kill(broker)
@@ -55,14 +55,19 @@ class Faults:
             time.sleep(self.dice.uniform(0.1, 0.8))
 
     def slow_link(self, turn, seconds):
-        """Every client's link is slower than the records that it has to read, or even to send."""
-        names = self.clients.running()
+        """Every client's link is slower than the records that it has to read, or even to send. Members must keep their places."""
+        names, members = self.clients.running(), self.member_ids()
         with self.disturbing():
             for name in names:
                 self.cluster.throttle(name, [256, 1000, 2000][turn % 3])
             time.sleep(2 * seconds)
             for name in names:
                 self.cluster.throttle(name, None)
+        self.complaints += [f"A member of {group} was expelled on a slow link." for group, _ in members - self.member_ids()]
+
+    def member_ids(self):
+        return {(group, member["id"]) for group in GROUPS
+                for member in self.cluster.http(0, "GET", f"/v1/groups/{group}").get("members", ())}
 
     def member(self, _, seconds):
         action = self.dice.choice([self.freeze_member, self.kill_member, self.cut_member, self.leave])

@@ -12,7 +12,7 @@ from clients import ROLES, TOPIC
 
 
 class Security:
-    """Needs what `Faults` does, and `complaints`."""
+    """Needs what `Faults` does."""
 
     def launch_hostile(self):
         cluster, clients = self.cluster, self.clients

@@ -206,6 +206,19 @@ class SlowLinkTest(ScriptedTest):
         self.assertEqual({future.exception(PATIENCE).code for future in futures}, {"UNAVAILABLE"})
         self.assertLessEqual(len(requests), 2)
 
+    def heartbeats_arrive(self, answer):
+        arrived = threading.Semaphore(0)
+        broker = Broker(Heartbeat=lambda *both: arrived.release() or answer(*both))
+        self.connect(broker).consumer("g", ["t"]).poll()
+        return all(arrived.acquire(timeout=9) for _ in range(3))
+
+    def test_heartbeats_go_on(self):
+        self.assertTrue(self.heartbeats_arrive(lambda *_: b""))
+
+    @unittest.expectedFailure  # Bug 147.
+    def test_heartbeats_go_on_while_their_answers_wait_behind_a_delivery(self):
+        self.assertTrue(self.heartbeats_arrive(hang))
+
     def test_a_backlog_is_read_in_smaller_pages(self):
         def pages_of(message):
             def answer(request, call):
