@@ -23,3 +23,29 @@ The runs at 080f8dd4 and 59118f00 had that option too, and a load of 31 to 46.
 | 080f8dd4 | `clients` | 291802 | 15: kill, stop, pause, cut and isolate, each of each broker for 12 s | 395,912 records acknowledged and stored, 48,082 commits | No wrong answer, and exit status 0, since no `--target` was given. **T1 was missed.** At a pause and an isolation librdkafka waited 4.2 s each, and Kafka's producer 12.2 and 13.3 (bug 78). At a cut librdkafka waited 10.2 s, which looks like bug 125 but was not traced. All other clients waited at most 1.4 s |
 | 59118f00 | `outside --seconds 200 --brokers 3 --pace 0.6 --faults …` | 291303 | 15: bridge 2, minority 2; clock, full, kill, kill_all, old_disk, one_way, pause, remove, replace, wake_alone, wipe | 69,088 calls, 96,139 records acknowledged | None. The longest wait after a fault's end was 6.0 s |
 | 59118f00 | `outside --seconds 200 --brokers 5 --zones --pace 0.6 --faults …` | 291504 | 13: bridge 2; drain, kill_all, lose, one_way, outage, pause, replace, scatter, swap, wipe, zone | 61,371 calls, 103,102 records acknowledged | None. Waits: 0.6 s and 5.5 s. The status once took 44.2 s to get clean, with brokers lost after 30 s |
+
+## With the wider tools
+
+From the third row on, the tools have power cuts, twins, slow links, handlers, tokens, restores and revivals, and the brokers had `KEEL_JAVA_OPTS=-XX:TieredStopAtLevel=1`. The machine's load is given for each run's start and end, of 32 cores.
+Its kernel has no `netem`, so the slow links are narrow and queued, but not long.
+
+| Commit | Tool and options | Seed | Faults | Counts | Breaches |
+|---|---|---|---|---|---|
+| 6c609cc1 | `outside --seconds 240 --brokers 5 --pace 0.6`; load 5, 22 | 310501 | 17: clock, flap, full, join, kill_all, kill_many, lose, lossy, minority, one_way, pause, replace, rolling_restart, swap, tangle, term, wipe | 86,453 calls, 130,949 records acknowledged | None. Waits: 0.6 s and 1.4 s |
+| 6c609cc1 | `clients --target 2`; load 22, 49 | 310802 | 15: kill, stop, pause, cut and isolate, each of each broker | 400,637 records, 51,204 commits | **Failed** on T1, with no wrong answer. At a pause and an isolation librdkafka waited 4.3 and 3.4 s, and Kafka's producer 12.2 and 13.2 (bug 78). At a cut librdkafka waited 11.1 s (like bug 125) |
+| 6c609cc1 | `outside --seconds 200 --brokers 3 --pace 0.5 --faults …`; load 17, 37 | 310302 | 21: 3 each of blackout, power_cut; 2 each of clone, congested, namesake, pause, slow_link; bridge, failing_disk, minority, same_directory, stutter | 52,793 calls, 75,736 records; 20 disks lost power | None. 2.1 s after a fault's end |
+| 6c609cc1 | `clients --target 2 --clients java,python,node`; load 31, 50 | 310803 | 16: cut_member, slow_members, freeze_member and kill_member, of each group | 307,417 records, 129,270 commits | None. Silent members' keys were served again in 8.7 to 10.2 s |
+| 6c609cc1 | `clients --secure`, some clients; load 65, 43 | 310804 | 4: revoke, new_token, renew, rotate | 158,341 records, 4,310 hostile requests | **Failed, by the tool's fault**: its probe for TLS 1.2 used 1.3 with the retired token. Reported only: librdkafka waited 9.1 s in the rolling restarts |
+| 6c609cc1 | `clients --brokers 5 --vnodes 2`; load 42, 42 | 310805 | 2: restore, two_disks | 66,307 records stored | **Failed.** Both Kafka producers stalled after the restore ([bug 133](../bugs/133-kafka-producer-after-a-restore.md)). Reported only: a Java member waited 9.0 s for a healthy range ([bug 139](../bugs/139-healthy-range-behind-an-offline-one.md)) |
+| 6c609cc1 | `clients --secure`; load 47, 35 | 310806 | 6: 2 each of revoke, reset, slow_link | 329,234 records, 6,455 hostile requests | **Failed.** A broker that was cut off served a revoked token 5 times, over 8 s after the revocation (bug 120). Reported only: librdkafka waited 10.4 s at the resets |
+| 6c609cc1 | `outside --seconds 180 --brokers 7 --zones --lost-after 10 --pace 0.4 --faults …`; load 40, 52 | 310703 | 13: zone_amid_move 5; 2 each of power_cut, term; clone, kill, pause, scatter | 49,194 calls, 72,978 records | None. 2.0 s after a fault's end |
+| 2e3c831e | `clients --brokers 5 --vnodes 2`; load 52, 47 | 310807 | 3: outage, two_disks, restore | 216,056 records stored | **Failed, by the tool's fault**: it revived a topic that had no offline range. Nothing was stored twice. Reported only: a subscriber waited 9.1 s (bug 139) |
+| 2e3c831e | `clients --seconds 45 --clients java,python,node`; load 35, 33 | 310808 | 1: slow_link, at 256 kbit/s | 65,918 records | None by the rules of then. Python's members were expelled five times ([bug 147](../bugs/147-python-member-on-a-slowed-link.md)), which is now a breach |
+| b0a2fa12 | `outside --seconds 240 --brokers 5 --pace 0.5 --faults …`; load 131, 78 | 310505 | 20: minority 2; ambush, blackout, clone, congested, failing_disk, flap, full, isolate, namesake, old_disk, one_way, power_cut, rolling_wipe, same_directory, slow_link, swap, tangle, wipe | 66,057 calls, 97,287 records | None by the rules. 6.7 s after a fault's end. Reported only: a minority took a write 1.2 s after its cut (bug 83) |
+
+Two runs were meant to fail, to show that the new faults and rules can. `checks/clients/test_history.py` plants a breach of each new rule of the history.
+
+| Commit | Tool and options | Seed | What it showed |
+|---|---|---|---|
+| 6c609cc1 | `outside --faults blackout`, with `fsync` made to do nothing | 310304 | `stuck` 82 times: after one blackout the cluster never served again |
+| 204c6c0b | `clients --faults cut_member,slow_members --clients java,python_group` | 310809 | A subscriber that was cut off began 84 records after their new holder (bug 14), and a slow Python member lost its keys (bug 15) |
