@@ -14,8 +14,8 @@ row was run as a variant of d97f0e5, over 25 seeds of each story in `ClusterInit
 | It first canvasses all who are up | none | 25 fail |
 | It also marks itself as founding, and one so marked must answer even if it seems dead | none | none |
 
-The last is what was built. The price: if a founder dies mid-way, init waits until it is back or the others are restarted.
-The mark is kept in memory only. What holds across a restart, and between sets of brokers that have never met, is that a founder
+The last is what was built. The price: if a founder dies mid-way, init waits until it is back or the others are emptied,
+since they [save the mark](bugs/140-init-forgotten-at-a-restart.md). What holds between sets of brokers that have never met, is that a founder
 needs most of its seeds. Sets that share no seeds are two clusters, as far as any broker can know; only `expectedBrokers` guards against that.
 
 A review then formed two clusters in three more ways (see `bugs.md`). So a founder also needs most of the brokers that it has

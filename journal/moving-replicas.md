@@ -50,6 +50,6 @@ wins a tie anyway, and an unfit replica with the longer log has to win. It is go
 
 ## Limits
 
-- A move waits for as long as its newcomer is fit by gossip but out of the leader's reach.
+- A move whose newcomer is fit by gossip but out of the leader's reach waits [a minute](bugs/141-newcomer-out-of-reach.md), or for as long as no other broker would do.
 - A new leader of the root counts each absence from the start.
 - A client asks its seeds for the map. If the first is in a minority, it may not learn of a broker that joined the other side.

@@ -6,7 +6,7 @@
 
 **Fix:** a leader keeps the snapshot that a follower is fetching, and the entries that any answering follower lacks (MicroRaft's patch 28). It gives them up once the entries outweigh
 both the new snapshot and 2 MiB, which does not happen on a link that is faster than the log grows, or once the follower is silent: for 30 s if it has fetched a snapshot, and otherwise for 0.5 s.
-A change of leader still begins the transfer again.
+A change of leader begins the transfer again, since each replica takes snapshots of its own. So it needs one leader for as long as it takes, and then finishes (`LongSnapshotTest`).
 
 **Test:** `LongSnapshotTest`. `CatchUpTest.aFollowerThatLagsTooFarIsSentANewSnapshotInPlaceOfEntries` shows the bound.
 

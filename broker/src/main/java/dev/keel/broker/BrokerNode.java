@@ -40,10 +40,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Wires one broker together and starts it, on a real host or a simulated one. */
 public final class BrokerNode {
-  private static final Failure NO_VIEW =
-      Failure.refused(
-          ErrorCode.NOT_INITIALIZED,
-          "This broker has found no cluster yet: run 'keel cluster init' if there is none, or else check --seeds and that most brokers are up.");
   private static final Failure OFF_ROSTER =
       Failure.refused(ErrorCode.UNAVAILABLE, "This broker is not on the roster: its log says why.");
   private static final Failure STOPPING =
@@ -258,7 +254,7 @@ public final class BrokerNode {
       return Optional.of(STOPPING);
     }
     if (view == null) {
-      return Optional.of(NO_VIEW);
+      return Optional.of(Membership.NO_CLUSTER);
     }
     if (inMinority) {
       return Optional.of(Failure.MINORITY);

@@ -259,7 +259,10 @@ final class ControlPlane implements RpcHandler {
               .replyTo(done)
               .complete(
                   raft.moveReplica(moveReplica.group(), moveReplica.move())
-                      .map(ReplicaMove.Report::new));
+                      .map(
+                          stage ->
+                              new ReplicaMove.Report(
+                                  stage, raft.newcomersOutOfReach(moveReplica.group()))));
       case InspectRoot inspect -> root.inspect(inspect.replyTo(done));
       case Request.SplitVnode split -> root.splitVnode(split, split.replyTo(done));
       case Request.RecoverRoot recover -> rootRecovery.recover(recover, recover.replyTo(done));

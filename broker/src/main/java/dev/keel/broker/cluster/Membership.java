@@ -79,6 +79,12 @@ import org.jspecify.annotations.Nullable;
  * only.
  */
 public final class Membership {
+  /** A broker with an empty disk cannot tell which. */
+  public static final Failure NO_CLUSTER =
+      Failure.refused(
+          ErrorCode.NOT_INITIALIZED,
+          "This broker has found no cluster yet: run 'keel cluster init' if there is none, or else check --seeds and that most brokers are up.");
+
   private static final Duration ROUND = Duration.ofMillis(200);
   private static final Failure STARTING =
       Failure.refused(ErrorCode.UNAVAILABLE, "This broker is still starting.");
@@ -157,6 +163,7 @@ public final class Membership {
     identity = localDisk.identity();
     watermarkTracker = localDisk.watermarkTracker();
     members = new MemberList(firstMemberState(identity, addresses, featureLevels));
+    identity.initializers().forEach(members::hear);
     mapStore = new ClusterMapStore(identity, localDisk.disk(), loop, localDisk.diskLoop());
     connections =
         new ConnectionPool(
@@ -325,9 +332,8 @@ public final class Membership {
       case DecideInit decide ->
           initializer.initializeHere(decide.init(), thenView(decide.replyTo(done)));
       case PreInitExchange preInitExchange ->
-          preInitExchange
-              .replyTo(done)
-              .complete(initializer.answerPreInitExchange(preInitExchange.gossip()));
+          initializer.answerPreInitExchange(
+              preInitExchange.gossip(), preInitExchange.replyTo(done));
       case View view -> view.replyTo(done).complete(initializedView());
       case ClusterRequest.GetRoutes routes ->
           routes
@@ -452,10 +458,7 @@ public final class Membership {
 
   private Result<ClusterView> initializedView() {
     ClusterView view = view();
-    return view != null
-        ? Result.ok(view)
-        : Result.refused(
-            ErrorCode.NOT_INITIALIZED, "There is no cluster yet: run 'keel cluster init'.");
+    return view != null ? Result.ok(view) : Result.failed(NO_CLUSTER);
   }
 
   private Optional<Address> addressOf(DiskId disk) {

@@ -8,6 +8,7 @@ import dev.keel.protocol.cluster.DiskHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Era;
 import dev.keel.protocol.cluster.FlushWatermark;
+import dev.keel.protocol.cluster.MemberState;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.runtime.Disk;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param past the flush watermark at the end of each earlier boot, oldest first
  * @param hasJoined whether any map that it has adopted had this disk on the roster
  * @param promised the latest era that it has promised to a recovery of the root, if any
+ * @param initializers until there is a map, the brokers that it has let initialize a cluster
  */
 public record DiskIdentity(
     DiskId disk,
@@ -31,7 +33,8 @@ public record DiskIdentity(
     @Nullable ClusterMap map,
     List<FlushWatermark> past,
     boolean hasJoined,
-    @Nullable Era promised) {
+    @Nullable Era promised,
+    List<MemberState> initializers) {
   static final SingleRecordFile<DiskIdentity> FILE =
       new SingleRecordFile<>("identity", 3, Codec.of(DiskIdentity.class));
 
@@ -45,7 +48,8 @@ public record DiskIdentity(
         map,
         List.of(),
         false,
-        null);
+        null,
+        List.of());
   }
 
   /** Whether this boot created the identity, so that no peer can have seen an earlier watermark. */
@@ -78,11 +82,28 @@ public record DiskIdentity(
 
   public DiskIdentity with(ClusterMap newMap) {
     return new DiskIdentity(
-        disk, broker, boot, newMap, past, hasJoined || newMap.broker(disk).isPresent(), promised);
+        disk,
+        broker,
+        boot,
+        newMap,
+        past,
+        hasJoined || newMap.broker(disk).isPresent(),
+        promised,
+        List.of());
   }
 
   public DiskIdentity promising(Era era) {
-    return new DiskIdentity(disk, broker, boot, map, past, hasJoined, era);
+    return new DiskIdentity(disk, broker, boot, map, past, hasJoined, era, initializers);
+  }
+
+  /** Only its latest state is kept of each. */
+  public DiskIdentity withInitializer(MemberState initializer) {
+    List<MemberState> all =
+        Stream.concat(
+                initializers.stream().filter(other -> !other.disk().equals(initializer.disk())),
+                Stream.of(initializer))
+            .toList();
+    return new DiskIdentity(disk, broker, boot, map, past, hasJoined, promised, all);
   }
 
   public void saveTo(Disk directory) {
@@ -99,7 +120,8 @@ public record DiskIdentity(
         Stream.concat(past.stream(), Stream.of(new FlushWatermark(disk, boot, units)))
             .skip(past.size() == DiskHistory.MAX_PAST_BOOTS ? 1 : 0)
             .toList();
-    return new DiskIdentity(disk, broker, bootAfter(boot, random), map, ends, hasJoined, promised);
+    return new DiskIdentity(
+        disk, broker, bootAfter(boot, random), map, ends, hasJoined, promised, initializers);
   }
 
   /** The high half counts starts. The low half is random, as a restored disk repeats a count. */

@@ -49,6 +49,7 @@ public final class MinorityDetector {
     private final boolean decisive = gracePeriod.isOver();
     private boolean sampled;
     private boolean succeeded;
+    private boolean outdated;
     private int answersWanted;
     private int outstanding;
 
@@ -119,6 +120,9 @@ public final class MinorityDetector {
         lastCountWasSample = sampled;
         roundsSinceCount = 0;
         foundTooFew(silent, decisive);
+        if (outdated) {
+          rosterChanged();
+        }
       }
     }
   }
@@ -167,7 +171,9 @@ public final class MinorityDetector {
 
   /** Half of a new roster may be within reach, where half of the old one was not. */
   public void rosterChanged() {
-    if (inMinority) {
+    if (underWay != null) {
+      underWay.outdated = true;
+    } else if (inMinority) {
       count();
     }
   }

@@ -230,6 +230,11 @@ public final class RaftHost {
         .orElse(Result.failed(Failure.notLeader(null)));
   }
 
+  /** The newcomers that have long not answered, if the group is led here. */
+  public List<DiskId> newcomersOutOfReach(VnodeId group) {
+    return leaderStateOf(group).map(LeaderState::newcomersOutOfReach).orElse(List.of());
+  }
+
   /**
    * Answers, for a group that is led here, whether every voter is caught up and has been heard from
    * since this call. It confirms the term too.

@@ -69,7 +69,8 @@ final class ClusterController {
     ClusterMap map = view.map();
     ClusterMap updated = splits.applyTo(poller.applyTo(map.withLost(lostBrokers.lost(view))), view);
     ClusterMap next =
-        VnodeSplitPlanner.withoutMovesOfSplitting(ReplicaPlanner.plan(updated, view), updated);
+        VnodeSplitPlanner.withoutMovesOfSplitting(
+            ReplicaPlanner.plan(updated, view, poller::isOutOfReach), updated);
     if (!next.equals(map)) {
       proposing = true;
       membership.replaceMap(

@@ -18,11 +18,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 
 /** The next map's replica sets while they are being planned, and each broker's resulting load. */
 final class ReplicaPlan {
   private final ClusterMap map;
   private final ClusterView view;
+  private final BiPredicate<VnodeId, DiskId> isOutOfReach;
   private final Map<VnodeId, ReplicaSet> replicaSets;
   private final int rootSize;
 
@@ -34,7 +36,8 @@ final class ReplicaPlan {
 
   private final Map<DiskId, Integer> incomingMoves = new HashMap<>();
 
-  ReplicaPlan(ClusterMap map, ClusterView view) {
+  ReplicaPlan(ClusterMap map, ClusterView view, BiPredicate<VnodeId, DiskId> isOutOfReach) {
+    this.isOutOfReach = isOutOfReach;
     this.map = map;
     this.view = view;
     this.replicaSets = map.replicaSets();
@@ -71,6 +74,10 @@ final class ReplicaPlan {
 
   boolean isFit(DiskId disk) {
     return isServing(disk) && view.isFit(disk);
+  }
+
+  boolean isOutOfReach(VnodeId group, DiskId disk) {
+    return isOutOfReach.test(group, disk);
   }
 
   /** How many replicas a group should have. */
@@ -189,10 +196,14 @@ final class ReplicaPlan {
     if (move != null && move.in().isEmpty() && !hasMajority(replicaSet.moved().disks())) {
       return replicaSet.with(move.cancel());
     }
-    if (move == null || move.in().stream().allMatch(this::isFit)) {
+    if (move == null || move.in().stream().allMatch(in -> suits(group, in))) {
       return replicaSet;
     }
     return isOnlyChoice(group, move) ? replicaSet : replicaSet.with(move.cancel());
+  }
+
+  private boolean suits(VnodeId group, DiskId disk) {
+    return isFit(disk) && !isOutOfReach(group, disk);
   }
 
   /** A root that was to grow can always stay as it is. */
@@ -200,7 +211,7 @@ final class ReplicaPlan {
     return !move.out().isEmpty()
         && move.in().stream().allMatch(in -> isServing(in) && view.isUp(in))
         && serving().stream()
-            .noneMatch(disk -> isFit(disk) && admits(group, disk, move.out().getFirst()));
+            .noneMatch(disk -> suits(group, disk) && admits(group, disk, move.out().getFirst()));
   }
 
   /** A move that is stuck without a majority does not count against its target's limit. */

@@ -14,13 +14,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /**
  * Decides where replicas and leaders should be. It is pure, and plans only the next few moves.
  *
  * <ol>
- *   <li>A move to a broker that has gone, or is no longer fit, is called off.
+ *   <li>A move to a broker that has gone, or is no longer fit, is called off. So is one that the
+ *       group's leader cannot reach, if another would do.
  *   <li>Replicas on disks that no longer serve, and then on those that are draining, are replaced.
  *   <li>Once that is done, the root is given its proper size. If every group has a majority,
  *       replicas that share a zone are parted, and shares of vnodes are evened out.
@@ -53,9 +55,11 @@ final class ReplicaPlanner {
    * The map with its next moves, which bear the next epoch.
    *
    * @param view says only who is up and fit
+   * @param isOutOfReach whether a group's leader has failed to reach a disk
    */
-  static ClusterMap plan(ClusterMap map, ClusterView view) {
-    ReplicaPlan plan = new ReplicaPlan(map, view);
+  static ClusterMap plan(
+      ClusterMap map, ClusterView view, BiPredicate<VnodeId, DiskId> isOutOfReach) {
+    ReplicaPlan plan = new ReplicaPlan(map, view, isOutOfReach);
     ReplicaPlanner planner = new ReplicaPlanner(plan);
     boolean repairing = false;
     for (VnodeId group : plan.groups()) {
@@ -123,7 +127,8 @@ final class ReplicaPlanner {
     return plan.serving().stream()
         .filter(disk -> eligible.test(disk) && plan.admits(group, disk, out))
         .min(
-            Comparator.comparing(plan::isFull)
+            Comparator.<DiskId, Boolean>comparing(disk -> plan.isOutOfReach(group, disk))
+                .thenComparing(plan::isFull)
                 .thenComparingInt(plan::share)
                 .thenComparingLong(disk -> plan.newPartners(group, disk, out)));
   }
@@ -159,6 +164,7 @@ final class ReplicaPlanner {
         .filter(
             candidate ->
                 plan.admits(candidate.group(), in, candidate.from())
+                    && !plan.isOutOfReach(candidate.group(), in)
                     && plan.isStable(candidate.group()))
         .min(
             Comparator.<Candidate>comparingInt(candidate -> -plan.share(candidate.from()))

@@ -63,7 +63,10 @@ final class RootResizer {
     List<DiskId> bestFirst =
         plan.serving().stream()
             .filter(plan::isFit)
-            .sorted(Comparator.comparing(plan::isFull).thenComparingInt(plan::share))
+            .sorted(
+                Comparator.<DiskId, Boolean>comparing(disk -> plan.isOutOfReach(ROOT, disk))
+                    .thenComparing(plan::isFull)
+                    .thenComparingInt(plan::share))
             .toList();
     for (DiskId disk : bestFirst) {
       if (grown.size() < properSize && plan.zoneRule().admits(grown, disk, properSize)) {

@@ -37,6 +37,10 @@ final class VnodeLeaderPoller {
   private final VnodeRouter router;
   private final Set<VnodeId> movesInFlight = new HashSet<>();
   private final Map<VnodeId, MoveOutcome> outcomes = new HashMap<>();
+
+  /** For each group, the newcomers that its leader could not reach since its last move was made. */
+  private final Map<VnodeId, Set<DiskId>> outOfReach = new HashMap<>();
+
   private Unneeded unneeded = new Unneeded(0, List.of());
   private boolean inspecting;
 
@@ -99,6 +103,10 @@ final class VnodeLeaderPoller {
         });
   }
 
+  boolean isOutOfReach(VnodeId group, DiskId disk) {
+    return outOfReach.getOrDefault(group, Set.of()).contains(disk);
+  }
+
   /** Whether a disk is lost, and no range is offline for that. If unsure, the next poll asks. */
   boolean isDispensable(DiskId disk, ClusterMap map) {
 
@@ -147,11 +155,22 @@ final class VnodeLeaderPoller {
         REQUEST_TIMEOUT,
         result -> {
           movesInFlight.remove(group);
-          if (result instanceof Result.Ok<ReplicaMove.Report>(var report)
-              && report.stage() != ReplicaMove.Stage.UNDER_WAY) {
-            outcomes.put(group, new MoveOutcome(move.epoch(), report.stage()));
+          if (result instanceof Result.Ok<ReplicaMove.Report>(var report)) {
+            note(group, move, report);
           }
         });
+  }
+
+  private void note(VnodeId group, ReplicaMove move, ReplicaMove.Report report) {
+    if (report.stage() != ReplicaMove.Stage.UNDER_WAY) {
+      outcomes.put(group, new MoveOutcome(move.epoch(), report.stage()));
+    }
+    if (report.stage() == ReplicaMove.Stage.MADE) {
+      outOfReach.remove(group);
+    }
+    report
+        .outOfReach()
+        .forEach(disk -> outOfReach.computeIfAbsent(group, absent -> new HashSet<>()).add(disk));
   }
 
   private static boolean noVnodeNeeds(DiskId disk, ClusterMap map, List<VnodeStatus> vnodes) {

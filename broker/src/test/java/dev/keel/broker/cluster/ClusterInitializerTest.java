@@ -64,6 +64,19 @@ class ClusterInitializerTest {
   }
 
   @Test
+  void aBrokerThatIsStillJoiningDoesNotSayThatThereIsNoCluster() {
+    var world = new World(1);
+    List<MembershipNode> formed = MembershipCluster.form(world, "a", 3);
+    var newcomer = new MembershipNode(world, "b", "b");
+    world.partition(List.of(newcomer.machine), MembershipCluster.machines(formed));
+    newcomer.start(formed.getFirst());
+
+    assertThat(failureOf(newcomer.ask(new ClusterRequest.View())).message())
+        .startsWith("This broker has found no cluster")
+        .contains("--seeds");
+  }
+
+  @Test
   void tooFewBrokersIsATransientRefusalAndBadSettingsAFinalOne() {
     var world = new World(1);
     MembershipNode first = MembershipCluster.start(world, "a", 2).getFirst();
@@ -239,6 +252,52 @@ class ClusterInitializerTest {
 
     assertThat(failureOf(nodes.getFirst().ask(INIT)).message()).contains("1 of the 3 seeds");
     assertThat(clustersOf(nodes)).hasSize(1);
+  }
+
+  @SeededTest
+  void norDoesARestartLetSeedsThatAgreedToOneInitAgreeToAnother(long seed) {
+    var world = new World(seed);
+    List<MembershipNode> nodes = byDisk(MembershipCluster.start(world, "a", 7));
+    List<MembershipNode> seeds = nodes.subList(4, 7);
+    nodes.forEach(node -> node.machine.kill());
+    nodes.forEach(node -> node.start(seeds.toArray(MembershipNode[]::new)));
+    world.runFor(WHILE);
+    nodes.getFirst().send(INIT);
+    world.runUntil(nodes.getFirst()::isFormed);
+    world.partition(
+        MembershipCluster.machines(nodes.subList(0, 4)), MembershipCluster.machines(seeds));
+
+    seeds.forEach(node -> node.machine.cutPower());
+    seeds.forEach(node -> node.start(seeds.toArray(MembershipNode[]::new)));
+    world.runFor(WHILE);
+    nodes.getLast().ask(INIT);
+
+    assertThat(clustersOf(nodes)).hasSize(1);
+    world.heal();
+    world.runUntil(() -> allSeeEachOther(nodes), WHILE);
+  }
+
+  @Test
+  void anInitializerThatIsGoneForGoodIsNamedWithTheWayOut() {
+    var world = new World(1);
+    List<MembershipNode> nodes = byDisk(MembershipCluster.start(world, "a", 4));
+    List<MembershipNode> others = nodes.subList(1, 4);
+    nodes.forEach(node -> node.machine.kill());
+    nodes.forEach(node -> node.start(others.getFirst()));
+    world.runFor(WHILE);
+    nodes.getFirst().send(INIT);
+    world.runUntil(nodes.getFirst()::isFormed);
+    nodes.getFirst().machine.cutPower();
+    world.runFor(WHILE);
+
+    assertThat(failureOf(others.getLast().ask(INIT)).message())
+        .contains("Broker " + nodes.getFirst().broker().id(), "empty");
+    others.forEach(node -> node.machine.cutPower());
+    others.forEach(node -> node.machine.wipe());
+    others.forEach(node -> node.start(others.getFirst()));
+    world.runFor(WHILE);
+
+    assertThat(others.getLast().ask(INIT)).isInstanceOf(Result.Ok.class);
   }
 
   @SeededTest

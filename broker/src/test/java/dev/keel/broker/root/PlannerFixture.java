@@ -78,7 +78,7 @@ final class PlannerFixture {
 
   /** Plans once, and gives the moves that are then under way. */
   List<ReplicaMove> plan() {
-    map = ReplicaPlanner.plan(map, view(false)).inNextEpoch();
+    map = ReplicaPlanner.plan(map, view(false), (group, disk) -> false).inNextEpoch();
     return map.replicaSets().values().stream()
         .flatMap(replicaSet -> Stream.ofNullable(replicaSet.move()))
         .toList();
@@ -87,7 +87,9 @@ final class PlannerFixture {
   /** Plans until there is nothing left to do, and gives the moves of vnodes that were made. */
   List<ReplicaMove> settle() {
     List<ReplicaMove> made = new ArrayList<>();
-    for (int round = 0; !ReplicaPlanner.plan(map, view(false)).equals(map); round++) {
+    for (int round = 0;
+        !ReplicaPlanner.plan(map, view(false), (group, disk) -> false).equals(map);
+        round++) {
       plan();
       assertThat(round).as("rounds of planning").isLessThan(1_000);
       map.ring().vnodes().stream()

@@ -46,11 +46,9 @@ public record ClusterView(
 
   /** Whether a replica of the vnode that is up has no free space for more metadata. */
   public boolean isFullForMetadata(VnodeId vnode) {
-    ReplicaSet replicas = map.replicaSets().get(vnode);
-    return replicas != null
-        && replicas.disks().stream()
-            .map(liveness::get)
-            .anyMatch(seen -> seen != null && seen.up() && seen.condition().fullForMetadata());
+    return map.replicasOf(vnode).stream()
+        .map(liveness::get)
+        .anyMatch(seen -> seen != null && seen.up() && seen.condition().fullForMetadata());
   }
 
   /**

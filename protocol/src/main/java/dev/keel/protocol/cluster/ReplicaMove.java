@@ -22,7 +22,12 @@ public record ReplicaMove(long epoch, List<DiskId> in, List<DiskId> out, boolean
     UNDONE
   }
 
-  public record Report(Stage stage) {}
+  /**
+   * How far a move has come.
+   *
+   * @param outOfReach the newcomers that have long not answered the group's leader
+   */
+  public record Report(Stage stage, List<DiskId> outOfReach) {}
 
   public List<ReplicaIncarnation> addedReplicas() {
     return in.stream().map(disk -> new ReplicaIncarnation(disk, epoch)).toList();

@@ -10,6 +10,7 @@ import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.MemberState;
 import dev.keel.protocol.cluster.Ring;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>asks its seeds, since gossip may not yet have shown that one of them has a cluster, and
  *       needs most of them;
- *   <li>marks its own member state as initializing;
+ *   <li>marks its own member state as initializing, which each broker that it then asks saves;
  *   <li>exchanges member lists with every broker that is up, and every one so marked, up or not,
  *       and then with any others that their answers name;
  *   <li>goes ahead only if all answered, none has a cluster, and it is still the lowest.
@@ -82,7 +83,9 @@ public final class ClusterInitializer {
       connections.call(
           lowest.address(),
           new ClusterRequest.DecideInit(init),
-          done.delegateFailure(view -> adopt(view.map(), done)));
+          result ->
+              done.<ClusterView>delegateFailure(view -> adopt(view.map(), done))
+                  .complete(explain(lowest, result)));
     }
   }
 
@@ -99,10 +102,19 @@ public final class ClusterInitializer {
     }
   }
 
-  public Result<GossipMessage> answerPreInitExchange(GossipMessage gossip) {
-    return mapStore.hasOrIsSavingMap()
-        ? Result.failed(alreadyInitialized())
-        : gossipMessenger.answerExchange(gossip);
+  /** The caller's mark is saved first, so that a restart here does not make way for a rival. */
+  public void answerPreInitExchange(GossipMessage gossip, Callback<GossipMessage> done) {
+    Runnable answer =
+        () ->
+            done.complete(
+                mapStore.hasOrIsSavingMap()
+                    ? Result.failed(alreadyInitialized())
+                    : gossipMessenger.answerExchange(gossip));
+    if (gossip.sender().initializing() && !mapStore.hasOrIsSavingMap()) {
+      mapStore.saveInitializer(gossip.sender().with(MemberState.Health.DEAD), answer);
+    } else {
+      answer.run();
+    }
   }
 
   /**
@@ -180,7 +192,9 @@ public final class ClusterInitializer {
         (participant, answer) ->
             gossipMessenger.canvass(
                 participant.address(),
-                result -> answer.complete(result.then(of -> from(participant, of)))),
+                result ->
+                    answer.complete(
+                        explain(participant, result.then(of -> from(participant, of))))),
         answers ->
             answers.stream()
                 .flatMap(ClusterInitializer::failureIn)
@@ -196,10 +210,19 @@ public final class ClusterInitializer {
             notYet("The broker at " + participant.address() + " has changed: try again."));
   }
 
-  private static Stream<Failure> failureIn(Result<GossipMessage> answer) {
-    return answer instanceof Result.Failed<GossipMessage>(var failure)
-        ? Stream.of(failure)
-        : Stream.empty();
+  private static <T> Result<T> explain(MemberState participant, Result<T> answer) {
+    return participant.initializing()
+            && !participant.isUp()
+            && failureIn(answer).anyMatch(Failure::isTransient)
+        ? Result.failed(
+            notYet(
+                "Broker %s may have initialized the cluster, and does not answer: start it. If its disk is gone, stop all the others, empty their directories, and begin again."
+                    .formatted(participant.broker().id())))
+        : answer;
+  }
+
+  private static Stream<Failure> failureIn(Result<?> answer) {
+    return answer instanceof Result.Failed<?>(var failure) ? Stream.of(failure) : Stream.empty();
   }
 
   private void adopt(ClusterMap map, Callback<ClusterMap> done) {

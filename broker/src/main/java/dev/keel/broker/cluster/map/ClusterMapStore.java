@@ -5,6 +5,7 @@ import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Era;
+import dev.keel.protocol.cluster.MemberState;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Failure;
 import dev.keel.runtime.Disk;
@@ -106,6 +107,12 @@ public final class ClusterMapStore {
     return true;
   }
 
+  /** Notes a broker that may be about to make the first map, and then runs {@code then}. */
+  public void saveInitializer(MemberState initializer, Runnable then) {
+    diskLoop.execute(() -> store(identity.withInitializer(initializer)));
+    afterSave(then);
+  }
+
   public void onPromise(Runnable listener) {
     onPromise = listener;
   }
@@ -172,8 +179,10 @@ public final class ClusterMapStore {
     ClusterMap map = identity.map();
     loop.execute(
         () -> {
-          current = map;
-          listeners.forEach(Runnable::run);
+          if (map != null && !map.equals(current)) {
+            current = map;
+            listeners.forEach(Runnable::run);
+          }
         });
     awaitingSave.forEach(loop::execute);
     awaitingSave.clear();

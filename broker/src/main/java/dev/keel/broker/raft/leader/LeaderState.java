@@ -15,6 +15,7 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.runtime.Deferred;
 import dev.keel.runtime.Loop;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +97,10 @@ public final class LeaderState<C, R> implements Leadership<C, R> {
     boolean begun = transfer.tick(mayBegin);
     followers.tick();
     return begun;
+  }
+
+  public List<DiskId> newcomersOutOfReach() {
+    return reconfiguration.newcomersOutOfReach();
   }
 
   /** See {@code RaftHost.moveReplica}. */

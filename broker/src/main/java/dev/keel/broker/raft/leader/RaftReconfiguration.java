@@ -10,6 +10,7 @@ import io.microraft.MembershipChangeMode;
 import io.microraft.impl.task.VoterChangeTask.Step;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * back. So the voters change only if a quorum of the joint configuration has just answered.
  */
 final class RaftReconfiguration {
+  /** Longer than a chunk of a snapshot takes over any link that is still of use. */
+  private static final long OUT_OF_REACH_MILLIS = 60_000;
+
   private final MicroRaftNode node;
   private final ReplicaIncarnation self;
   private final FollowerProgressTracker followers;
@@ -57,6 +61,15 @@ final class RaftReconfiguration {
     return committed != null && committed.epoch() == move.epoch() && !node.isChangingMembers()
         ? stageOf(committed, node.configuration())
         : ReplicaMove.Stage.UNDER_WAY;
+  }
+
+  List<DiskId> newcomersOutOfReach() {
+    RaftConfiguration configuration = node.configuration();
+    return Stream.concat(configuration.learners().stream(), configuration.joining().stream())
+        .filter(newcomer -> !newcomer.equals(self))
+        .filter(newcomer -> !followers.wasHeardWithin(newcomer, OUT_OF_REACH_MILLIS))
+        .map(ReplicaIncarnation::disk)
+        .toList();
   }
 
   /** The voters that the next step removes. A leader among them must transfer leadership first. */

@@ -77,10 +77,11 @@ public final class AccessTokenAdmin {
                     : listAfter(soFar.merge(page)));
   }
 
+  /** The view is for the router, since the root may have moved since the last one. */
   private <R> CompletableFuture<R> askRoot(ClusterRequest<R> request) {
     return session.submit(
         done ->
-            session.view(
+            session.freshView(
                 done.delegateFailure(
                     view ->
                         session

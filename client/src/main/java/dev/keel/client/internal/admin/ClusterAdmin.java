@@ -183,7 +183,7 @@ public final class ClusterAdmin {
     Vnode parent = ring.find(vnode).orElseThrow();
     return session.submit(
         done ->
-            session.view(
+            session.freshView(
                 done.delegateFailure(
                     view ->
                         new VnodeSplitSeries(session, ring, List.of(parent), left -> {}, done)

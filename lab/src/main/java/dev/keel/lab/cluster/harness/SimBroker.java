@@ -126,18 +126,22 @@ public final class SimBroker {
 
   /** From its next start, it is a build that speaks these feature levels. */
   public void install(VersionRange featureLevels) {
-    reconfigure(settings.metadata(), featureLevels, settings.kafka());
+    reconfigure(zone(), settings.metadata(), featureLevels, settings.kafka());
   }
 
   /** From its next start, it sizes its limits for this heap. */
   public void setHeapBytes(long bytes) {
     reconfigure(
-        settings.metadata().withHeapBytes(bytes), settings.featureLevels(), settings.kafka());
+        zone(),
+        settings.metadata().withHeapBytes(bytes),
+        settings.featureLevels(),
+        settings.kafka());
   }
 
   /** From its next start, it writes no more than so many records to a segment. */
   public void setMaxSegmentRecords(long records) {
     reconfigure(
+        zone(),
         settings.metadata().withMaxSegmentRecords(records),
         settings.featureLevels(),
         settings.kafka());
@@ -145,15 +149,23 @@ public final class SimBroker {
 
   /** From its next start, it tells the roster of a Kafka listener. */
   public void announceKafka(KafkaEndpoint listener) {
-    reconfigure(settings.metadata(), settings.featureLevels(), listener);
+    reconfigure(zone(), settings.metadata(), settings.featureLevels(), listener);
+  }
+
+  /** From its next start, it is in this zone. */
+  public void moveTo(@Nullable Zone zone) {
+    reconfigure(zone, settings.metadata(), settings.featureLevels(), settings.kafka());
   }
 
   private void reconfigure(
-      MetadataSettings metadata, VersionRange featureLevels, @Nullable KafkaEndpoint kafka) {
+      @Nullable Zone zone,
+      MetadataSettings metadata,
+      VersionRange featureLevels,
+      @Nullable KafkaEndpoint kafka) {
     settings =
         new BrokerSettings(
             settings.id(),
-            settings.zone(),
+            zone,
             settings.listen(),
             settings.advertised(),
             settings.http(),

@@ -88,12 +88,26 @@ class RootRecoveryOfLateOrdersTest {
     lastReplica.start();
     story.recover();
 
-    story.doomed.forEach(SimBroker::start);
-    cluster.runFor(ofSeconds(20));
+    for (SimBroker broker : story.doomed.reversed()) {
+      broker.start();
+      cluster.runFor(ofSeconds(5));
+    }
 
     assertThat(story.stopped()).hasSameElementsAs(story.vnodeReplicas.subList(0, 2));
     assertThat(vnodeLeader.whyStopped().orElseThrow()).contains("recovered without this broker");
     assertThat(story.map().ring().vnodes()).hasSize(1);
+  }
+
+  @Test
+  void aClientThatOutlivesEveryReplicaOfTheRootFindsTheNewOnes() {
+    SimClient old = cluster.newClient();
+    AccessTokenAdmin tokens = old.keel().accessTokens(cluster.world().random());
+    cluster.await(tokens.list());
+    story.doomed.addAll(story.rootReplicas.subList(3, 5));
+    story.lose();
+    story.recover();
+
+    assertThat(cluster.await(tokens.list())).isEmpty();
   }
 
   @Test
@@ -110,11 +124,13 @@ class RootRecoveryOfLateOrdersTest {
   void aRevocationThatIsOnlyInASurvivorsLogHolds() {
     String token = story.createToken("billing");
     cluster.runFor(ofSeconds(2));
-    var unused = story.tokens().revoke("billing");
+    SimClient operator = cluster.newClient();
+    var unused = operator.keel().accessTokens(cluster.world().random()).revoke("billing");
     story.awaitArrival(
         (sent, frame) ->
             LostRoot.isTo(story.rootReplicas.getLast(), sent)
                 && appends(frame, RaftEntryPayload.Commands.class));
+    operator.machine().kill();
     story.lose();
     assertThat(story.accepting(token)).isNotEmpty();
 
