@@ -2,14 +2,20 @@ package dev.keel.lab.cluster.process.disks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.lab.benchmark.fleet.Folders;
 import dev.keel.lab.cluster.process.fixture.CommandResult;
 import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** An operator follows the procedures of docs/operations.md for disks that are gone. */
 class LostDisksIT {
+  private static final List<Integer> ALL = List.of(0, 1, 2);
+
   @AutoClose
   private final DevClusterFixture cluster =
       DevClusterFixture.start(3, Map.of("KEEL_LOST_AFTER", "10s"));
@@ -28,6 +34,46 @@ class LostDisksIT {
     cluster.kill(1);
     operator.publish("arrivals", "a2");
     assertThat(operator.read("arrivals", 2)).containsExactly("a1", "a2");
+  }
+
+  @Test
+  void aLostZone() {
+    for (int broker = 0; broker < 3; broker++) {
+      cluster.terminate(broker);
+      cluster.restartWith(broker, "--zone", "zone-" + broker);
+      operator.awaitHealth();
+    }
+    operator.run("topic create arrivals");
+    operator.publish("arrivals", "a1");
+
+    operator.destroy(2);
+    operator.awaitOutput("cluster status", "Brokers that are lost");
+    operator.publish("arrivals", "a2");
+    cluster.restartWith(2, "--zone", "zone-3");
+    operator.awaitHealth();
+
+    cluster.kill(0);
+    operator.publish("arrivals", "a3");
+    assertThat(operator.read("arrivals", 3)).containsExactly("a1", "a2", "a3");
+  }
+
+  @Test
+  void restoringAllBrokers(@TempDir Path backups) {
+    operator.run("topic create arrivals");
+    operator.publish("arrivals", "a1");
+    ALL.forEach(cluster::terminate);
+    ALL.forEach(broker -> Folders.copy(operator.directoryOf(broker), backups.resolve("" + broker)));
+    ALL.forEach(cluster::restart);
+    operator.awaitHealth();
+    operator.publish("arrivals", "a2");
+
+    operator.destroy(0, 1, 2);
+    ALL.forEach(broker -> Folders.copy(backups.resolve("" + broker), operator.directoryOf(broker)));
+    ALL.forEach(cluster::restart);
+    operator.awaitHealth();
+
+    operator.publish("arrivals", "a3");
+    assertThat(operator.read("arrivals", 2)).containsExactly("a1", "a3");
   }
 
   @Test

@@ -7,16 +7,14 @@ import dev.keel.client.Producer;
 import dev.keel.client.Reader;
 import dev.keel.client.Start;
 import dev.keel.client.internal.InternalClient;
+import dev.keel.lab.benchmark.fleet.Folders;
 import dev.keel.lab.cluster.process.fixture.CommandResult;
 import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
-import dev.keel.lab.cluster.process.fixture.Unchecked;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Handles a cluster of real brokers with the {@code keel} command and the file system alone. */
 final class Operator {
@@ -59,7 +57,7 @@ final class Operator {
   void destroy(int... brokers) {
     IntStream.of(brokers).forEach(cluster::kill);
     for (int broker : brokers) {
-      filesIn(directoryOf(broker)).forEach(file -> Unchecked.get(() -> Files.deleteIfExists(file)));
+      Folders.delete(directoryOf(broker));
     }
   }
 
@@ -92,19 +90,5 @@ final class Operator {
                   });
     }
     return values;
-  }
-
-  static void copy(Path from, Path to) {
-    filesIn(from)
-        .forEach(file -> Unchecked.get(() -> Files.copy(file, to.resolve(file.getFileName()))));
-  }
-
-  private static List<Path> filesIn(Path directory) {
-    return Unchecked.get(
-        () -> {
-          try (Stream<Path> files = Files.list(directory)) {
-            return files.toList();
-          }
-        });
   }
 }
