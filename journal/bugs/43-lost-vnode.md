@@ -1,34 +1,23 @@
-# 43. Two lost disks destroy a vnode, so records with three intact copies can never be read
+# 43. Two lost disks destroyed a vnode, so records with three intact copies could never be read
 
-**Showed:** with two of a vnode's three disks wiped, its topics answer `No leader answered in time` for ever. So does a join to a group of another vnode that read one of them in the last few seconds,
-since its permits there cannot be revoked.
+**Showed:** with two of a vnode's three disks wiped, its topics answered `No leader answered in time` for ever. So did a join to a group of another vnode that had read one of them in the last few seconds,
+since its permits there could not be revoked.
 
-**Cause:** only a group's own log can change its voters, and that needs the old majority. Nothing can force a configuration.
+**Cause:** only a group's own log could change its voters, and that needs the old majority. Nor would forcing the voters have been enough. The survivor may lack an entry that opened a segment, whose writer would go on
+acknowledging records that no reader can find. A follower was told only a segment's id and start, so such a segment could not be taken back.
 
-**Open:** there is a design, below, and no code. Forcing the voters is the small part, and alone it would be worse than the bug. The survivor may lack entries that the other two had committed. If one of them
-opened a segment, its writer would go on acknowledging records that no reader can find, its number would be used again, and its permits would never be revoked. The copies of a topic that the survivor
-never heard of would be discarded (`NeededCopies`). Such a segment cannot be taken back either, since a follower is told its id and its start, but not its topic's name, its keys or its placement.
+**Fix:** `keel cluster recover VNODE --accept-loss`, in [five steps](../../docs/metadata.md#recovering-a-vnode). The root has [its own](130-lost-root.md). These choices matter:
 
-Bugs 37, 38, 41 and 42 led to this state after a single loss. They are fixed.
+- *The copies prevail over the survivor.* Its last entries may never have been committed, so its last seal may have the wrong end, and its deletions of copies are dropped. With no survivor the path is the same.
+- *A descriptor names its predecessors, with their ends.* Starts alone cannot tell a hole from the jump of a merge, a revival or a restart, nor a failed writer's tail from records.
+- *The fence is in the map.* A follower that has no copy yet cannot be fenced by a sweep. But every old segment's number is below a floor that the map gives.
+- *A change of settings goes to all replicas of the active segments.* With only the writer's copy, a test lost that broker, went back to a shorter retention, and deleted records.
+- *A minority confirms no fetch.* Two lost replicas that still run are a majority to each other, and would go on serving the old members.
 
-**Test:** `LostVnodeTest`, expected to fail with two disks lost. The fix must add the command to it, and cases in which the survivor lacks a roll, a split, a new topic, a commit and a vnode's split.
+[The guarantees](../../docs/guarantees.md#after-a-vnodes-recovery) list what is given up. The leader holds one topic's list of copies at a time, and chains it in one turn, which has not been tried with very long histories.
 
-**Cost:** none yet. Step 1 changes the storage format.
+**Test:** `LostVnodeTest` is the first reproduction. `StaleSurvivorTest` has survivors that lack rolls, splits, topics, settings, deletions, commits and a vnode's split. `RecoveryLossesTest` has all three lost, gaps, and brokers that return.
+`RecoveryUnderLoadTest` cuts power in the middle, `SegmentChainTest` has copies that disagree, and `LostDisksIT.lostVnodes` follows the manual.
 
-## The design
-
-`keel cluster recover VNODE --accept-loss`. Without the flag it names the survivor, and says what may be lost: commits, so that records are delivered again, and changes of settings, topics and groups.
-
-1. **Copies describe themselves.** Each replica stores, with a copy's first append, the segment's topic name, keys, start and placement. This comes first, and can land alone.
-2. **The root orders it**, only if a majority of the vnode's replicas are lost or off the roster, and no split of it is pending. One entry takes those disks off the roster, and gives the vnode the survivor and two new
-   incarnations. An old replica that returns has then ended, so nobody listens to it, and it deletes its log.
-3. **The survivor forces the voters.** It stops its replica and appends to its whole log, committed or not, in one write: a term 2^20 above the highest that it or gossip knows, the new configuration, and a `Recovered` entry.
-   The newcomers are empty and cannot stand, so only the survivor can be elected. A log that has the newcomers is not forced again.
-4. **`Recovered` skips every counter**: segment numbers, layout versions, deletions and generations. It drops all members, and all names beyond the arc that the ring now gives the vnode.
-   The vnode then serves nothing until step 6. That is replicated state, so every later leader carries on.
-5. **Every serving broker must answer a sweep.** It stops its writers of names in the arc, durably fences those copies, and lists the ones that the survivor does not know. That ends all permits.
-6. **The leader reconciles.** It chains the listed segments by keys and starts. A segment with a successor ends no later than that begins, and the last ends at the longest of a fenced majority. A segment that does not fit
-   becomes an orphaned tail, and a hole becomes a gap that readers are told of. Each range goes on 2^29 positions beyond the highest that was seen, as after a revival. The producers' sequence numbers are rebuilt from the copies' summaries.
-
-The root cannot order its own recovery, so that command goes to the survivor. It must hear from a majority of the roster, none of which knows a leader of the root. It takes the newest map that any of them has, raises
-the epoch far above it, and does step 3. It merges the brokers' access lists, so that no revoked token returns.
+**Cost:** each copy stores a descriptor of about 100 bytes and its topic's name, which a segment's first append carries. A change of settings, and the expiry of an idle range's last segment, cost a flush on each replica of a range.
+A member on a minority's side gets no batch that needs the gate. The journal, checkpoint and catalog formats, the cluster map, vnodes' snapshots, `Open`, `Replicate` and `ReadCopy` changed.

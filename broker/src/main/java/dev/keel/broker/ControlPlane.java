@@ -203,7 +203,26 @@ final class ControlPlane implements RpcHandler {
 
   @Override
   public <R> void handle(ServerConnection caller, Request<R> request, Callback<R> done) {
-    admit(caller, request, caller::tell, done);
+    if (wouldProveAMajorityToFenced(caller.broker(), request)) {
+      done.fail(Failure.FENCED);
+    } else {
+      admit(caller, request, caller::tell, done);
+    }
+  }
+
+  /**
+   * Two lost replicas of a recovered vnode are a majority to each other, until they have the new
+   * map. Without these answers they serve no client meanwhile.
+   */
+  private boolean wouldProveAMajorityToFenced(@Nullable DiskId caller, Request<?> request) {
+    return caller != null
+        && view != null
+        && switch (request) {
+          case ClusterRequest.Ping(var gossip) ->
+              gossip.cluster() != null && gossip.epoch() < view.map().fencedSince(caller);
+          case ClusterRequest.CountRoster count -> view.map().fencedSince(caller) > 0;
+          default -> false;
+        };
   }
 
   /**
@@ -264,6 +283,7 @@ final class ControlPlane implements RpcHandler {
                               new ReplicaMove.Report(
                                   stage, raft.newcomersOutOfReach(moveReplica.group()))));
       case InspectRoot inspect -> root.inspect(inspect.replyTo(done));
+      case Request.RecoverVnode recover -> root.recoverVnode(recover, recover.replyTo(done));
       case Request.SplitVnode split -> root.splitVnode(split, split.replyTo(done));
       case Request.RecoverRoot recover -> rootRecovery.recover(recover, recover.replyTo(done));
       case Request.SurveyRoot survey -> rootWitness.answer(survey, survey.replyTo(done));

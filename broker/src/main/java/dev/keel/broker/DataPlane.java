@@ -12,6 +12,7 @@ import dev.keel.broker.liveness.PeerWatcher;
 import dev.keel.broker.liveness.health.DataLoopStatus;
 import dev.keel.broker.monitoring.TrafficMetrics;
 import dev.keel.broker.segment.CopyAuditor;
+import dev.keel.broker.segment.CopySweeper;
 import dev.keel.broker.segment.DamageReporter;
 import dev.keel.broker.segment.DataContext;
 import dev.keel.broker.segment.FirstRecordScan;
@@ -83,6 +84,7 @@ final class DataPlane implements RpcHandler {
   private final ReplicaRequestHandler replicaHandler;
   private final DamageReporter damage;
   private final CopyAuditor auditor;
+  private final CopySweeper sweeper;
   private final Subscriptions subscriptions;
   private final FairQueue produces;
   private final @Nullable AccessEnforcer enforcer;
@@ -134,6 +136,7 @@ final class DataPlane implements RpcHandler {
     this.writers = new SegmentWriters(context);
     this.replicaHandler = new ReplicaRequestHandler(context, writers, identity.recentBoots());
     this.auditor = new CopyAuditor(context, writers);
+    this.sweeper = new CopySweeper(context);
     this.damage = new DamageReporter(context, writers);
     this.subscriptions = new Subscriptions(context, writers, new EndSigner(authenticator));
     this.produces = new FairQueue(loop, TURN_BYTES, RequestWaits.DATA_QUEUE);
@@ -168,8 +171,17 @@ final class DataPlane implements RpcHandler {
     if (view != null && view.inMinority() && !next.inMinority()) {
       subscriptions.dropAllPermits();
     }
+    boolean recovered =
+        view != null
+            && view.map().epoch() < next.map().epoch()
+            && view.map().epoch() < next.map().ring().lastRecoveryEpoch();
     view = next;
     router.update(next);
+    if (recovered) {
+      // The vnode may have forgotten segments, and groups with permits in any vnode's topics.
+      writers.abandonPredatingRecovery();
+      subscriptions.dropAllPermits();
+    }
     watcher.update(next.map());
     writers.update(next);
     damage.onRingKnown();
@@ -189,6 +201,8 @@ final class DataPlane implements RpcHandler {
       control.handle(caller, request, done);
     } else if (view == null) {
       done.fail(STARTING);
+    } else if (caller.broker() != null && view.map().fencedSince(caller.broker()) > 0) {
+      done.fail(Failure.FENCED);
     } else if (view.inMinority() && request instanceof Produce) {
       done.fail(Failure.MINORITY);
     } else if (request instanceof Produce && proof.hasExpired(loop.nanoTime())) {
@@ -269,6 +283,9 @@ final class DataPlane implements RpcHandler {
         auditor.keep(completeCopy.id());
         replicaHandler.completeCopy(completeCopy, completeCopy.replyTo(done));
       }
+      case DataRequest.Sweep<?> sweep -> sweeper.answer(sweep, done);
+      case DataRequest.Describe describe ->
+          replicaHandler.describe(describe.descriptor(), describe.replyTo(done));
       case DataRequest.AuditCopy audit -> auditor.audit(audit.id(), audit.replyTo(done));
       case DataRequest.MeasureCopies measure ->
           replicaHandler.measureCopies(measure, measure.replyTo(done));

@@ -5,6 +5,7 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
 import dev.keel.storage.catalog.CopyVersion;
 import dev.keel.storage.format.BatchHeader;
 import dev.keel.storage.journal.CopyState;
@@ -33,6 +34,27 @@ final class JournalledSegmentStore implements SegmentStore {
   @Override
   public void append(SegmentId segment, Batch batch) {
     applyAndJournal(new SegmentChange.Append(segment, BatchHeader.of(batch)), batch.records());
+  }
+
+  @Override
+  public void describe(SegmentId segment, Bytes descriptor) {
+    // The bytes may be a slice of a whole frame.
+    applyAndJournal(new SegmentChange.Describe(segment, Bytes.wrap(descriptor.toArray())));
+  }
+
+  @Override
+  public Bytes descriptor(SegmentId segment) {
+    return localSegments.copy(segment).descriptor();
+  }
+
+  @Override
+  public boolean isDeleted(SegmentId segment) {
+    return localSegments.copy(segment).copyState() == CopyState.DELETED;
+  }
+
+  @Override
+  public long lowestKept(TopicId topic) {
+    return localSegments.lowestKept(topic);
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.catalog.CopyVersion;
 import dev.keel.storage.catalog.SegmentCatalog;
@@ -78,6 +79,10 @@ final class LocalSegments {
 
   SegmentCopy copy(SegmentId segment) {
     return catalog.copy(segment);
+  }
+
+  long lowestKept(TopicId topic) {
+    return catalog.lowestKept(topic.value());
   }
 
   boolean isEmpty() {

@@ -1,9 +1,11 @@
 package dev.keel.storage;
 
+import dev.keel.common.Bytes;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -29,6 +31,20 @@ public interface SegmentStore {
    * first. A batch for a deleted segment is ignored.
    */
   void append(SegmentId segment, Batch batch);
+
+  /** Stores bytes beside a copy, in place of any earlier ones. They last until it is deleted. */
+  void describe(SegmentId segment, Bytes descriptor);
+
+  /** What {@link #describe} stored, or no bytes. */
+  Bytes descriptor(SegmentId segment);
+
+  /** Whether the copy was deleted, by itself or with all below a number. */
+  boolean isDeleted(SegmentId segment);
+
+  /**
+   * The highest number that {@link #deleteBelow} was given for a topic, or else the lowest long.
+   */
+  long lowestKept(TopicId topic);
 
   /**
    * Whether the disk has fallen so far behind that new records should be refused for now. {@link

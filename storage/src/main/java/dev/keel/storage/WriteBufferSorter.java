@@ -225,9 +225,7 @@ final class WriteBufferSorter {
 
   private void applyUpTo(long end) {
     while (appliedEnd < end) {
-      ByteBuffer in =
-          writeBuffer.view(
-              appliedEnd, (int) Math.min(SegmentChange.LONGEST_BYTES, end - appliedEnd));
+      ByteBuffer in = ChangeFormat.view(writeBuffer, appliedEnd, end);
       SegmentChange change = ChangeFormat.get(in);
       catalog.apply(change, compactor::onDead);
       if (change instanceof SegmentChange.Append append) {

@@ -4,6 +4,7 @@ import static dev.keel.storage.StorageFixture.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keel.common.Bytes;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
@@ -39,6 +40,23 @@ class CatalogFileTest {
     assertThat(fixture.contents(FileKind.CHECKPOINT.fileName(0)).length()).isLessThan(COPIES * 2);
     assertThat(fixture.files(FileKind.CATALOG)).hasSizeBetween(1, 6);
     assertAllReadAfterARestart();
+  }
+
+  @Test
+  void aDescriptorLastsInTheJournalAndInARowUntilItsCopyIsDeleted() {
+    Bytes descriptor = fixture.randomBytes(3_000);
+    fixture.segments().describe(OLD, descriptor);
+    fixture.flush();
+    fixture.cutPowerAndRestart();
+    assertThat(fixture.segments().descriptor(OLD)).isEqualTo(descriptor);
+
+    complete(COPIES, COPIES + 30);
+    assertAllReadAfterARestart();
+    assertThat(fixture.segments().descriptor(OLD)).isEqualTo(descriptor);
+
+    fixture.segments().delete(OLD);
+    assertThat(fixture.segments().isDeleted(OLD)).isTrue();
+    assertThat(fixture.segments().descriptor(OLD)).isEqualTo(Bytes.EMPTY);
   }
 
   @Test

@@ -59,6 +59,7 @@ final class RequiredRights {
       case Request.InspectRoot inspect -> Requirement.of(Permission.cluster(DESCRIBE));
       case Request.RecoverRoot recover ->
           administer(recover.acceptLoss() ? "recover the root" : "plan the root's recovery");
+      case Request.RecoverVnode recover -> administer("recover " + recover.vnode());
       case Request.SplitVnode split -> administer("split vnode " + split.vnode());
       case BetweenBrokers internal -> BROKERS_ONLY;
     };

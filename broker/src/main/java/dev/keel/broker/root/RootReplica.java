@@ -17,6 +17,7 @@ import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.RootStatus;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.cluster.VnodeRecoveryPlan;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
@@ -83,6 +84,14 @@ public final class RootReplica implements RoleListener<RootCommand, ClusterMap> 
       done.fail(Failure.notLeader(raft.likelyLeaderOf(VnodeId.ROOT)));
     } else {
       controller.splitVnode(request, done);
+    }
+  }
+
+  public void recoverVnode(Request.RecoverVnode request, Callback<VnodeRecoveryPlan> done) {
+    if (controller == null) {
+      done.fail(Failure.notLeader(raft.likelyLeaderOf(VnodeId.ROOT)));
+    } else {
+      new VnodeRecoveryPlanner(membership, requireNonNull(membership.view())).answer(request, done);
     }
   }
 

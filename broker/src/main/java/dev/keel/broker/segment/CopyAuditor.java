@@ -10,6 +10,7 @@ import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.SegmentDescriptor;
 import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies;
 import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies.Needed;
 import dev.keel.storage.SegmentStore;
@@ -191,6 +192,14 @@ public final class CopyAuditor {
     private void end(Set<TopicId> unknown) {
       if (!over) {
         over = true;
+        // A recovered vnode knows no topic whose copies were all on lost brokers.
+        auditing
+            .keySet()
+            .removeIf(
+                copy ->
+                    unclaimed.contains(copy.topic())
+                        && context.predatesRecovery(
+                            SegmentDescriptor.decode(store.descriptor(copy))));
         discardUnneeded(batch, unknown);
         auditing.clear();
         inFlight = false;

@@ -1,5 +1,6 @@
 package dev.keel.broker.segment;
 
+import dev.keel.common.Bytes;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
@@ -8,12 +9,14 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.topic.SegmentDescriptor;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.storage.SegmentStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Extends this broker's copies, with batches that it is sent or that it fetches. Each chunk comes
@@ -42,7 +45,8 @@ final class CopyFetcher {
   }
 
   /** Appends those of the batches that the copy lacks. False if they begin beyond its end. */
-  boolean extend(SegmentId segment, long start, List<Batch> batches) {
+  boolean extend(SegmentId segment, long start, List<Batch> batches, Bytes descriptor) {
+    Optional.ofNullable(SegmentDescriptor.decode(descriptor)).ifPresent(context::describe);
     long end = Math.max(start, store.end(segment));
     for (Batch batch : batches) {
       if (batch.position() == end) {
@@ -80,13 +84,15 @@ final class CopyFetcher {
     }
     long from = localEnd(target);
     ReadCopy request = new ReadCopy(target.segment(), from, target.end(), CHUNK_BYTES, urgent);
-    Gather.<DiskId, List<Batch>>first(
+    Gather.<DiskId, ReadCopy.Batches>first(
         sourcesFor(target),
         (source, fetched) -> fetch(source, request, fetched),
         done.delegateFailure(
             chunk ->
                 admission.admit(
-                    recordBytes(chunk), done, () -> addChunk(target, from, chunk, done))));
+                    recordBytes(chunk.batches()),
+                    done,
+                    () -> addChunk(target, from, chunk, done))));
   }
 
   static long recordBytes(List<Batch> batches) {
@@ -97,10 +103,11 @@ final class CopyFetcher {
     return bytes;
   }
 
-  private void addChunk(Target target, long from, List<Batch> chunk, Callback<List<Batch>> done) {
-    extend(target.segment(), target.start(), chunk);
+  private void addChunk(
+      Target target, long from, ReadCopy.Batches chunk, Callback<List<Batch>> done) {
+    extend(target.segment(), target.start(), chunk.batches(), chunk.descriptor());
     if (localEnd(target) > from) {
-      done.ok(chunk);
+      done.ok(chunk.batches());
     } else {
       done.refuse(ErrorCode.MOVED, "The copy has been deleted or damaged meanwhile.");
     }
@@ -116,13 +123,16 @@ final class CopyFetcher {
     return sources;
   }
 
-  private void fetch(DiskId source, ReadCopy request, Callback<List<Batch>> done) {
+  private void fetch(DiskId source, ReadCopy request, Callback<ReadCopy.Batches> done) {
     if (source.equals(context.self())) {
-      store.read(request.segment(), request.from(), request.until(), request.maxBytes(), done);
+      store.read(
+          request.segment(),
+          request.from(),
+          request.until(),
+          request.maxBytes(),
+          read -> done.complete(read.map(batches -> new ReadCopy.Batches(batches, Bytes.EMPTY))));
     } else {
-      context
-          .peers()
-          .call(source, request, reply -> done.complete(reply.map(ReadCopy.Batches::batches)));
+      context.peers().call(source, request, done);
     }
   }
 

@@ -4,10 +4,13 @@ import dev.keel.broker.identity.DurableWatermarks;
 import dev.keel.broker.monitoring.TrafficMetrics;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.topic.SegmentDescriptor;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.rpc.ConnectionPool;
 import dev.keel.runtime.rpc.VnodeRouter;
 import dev.keel.storage.SegmentStore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The dependencies that the components of the data plane share. All are confined to the data loop.
@@ -24,4 +27,23 @@ public record DataContext(
     ConnectionPool peers,
     VnodeRouter router,
     TrafficMetrics traffic,
-    long maxSegmentRecords) {}
+    long maxSegmentRecords) {
+  /** Stores a descriptor beside its copy, unless that has one with the same or later settings. */
+  void describe(SegmentDescriptor descriptor) {
+    SegmentId segment = descriptor.segment().id();
+    SegmentDescriptor stored = SegmentDescriptor.decode(store.descriptor(segment));
+    if (stored == null || stored.settingsVersion() < descriptor.settingsVersion()) {
+      store.describe(segment, descriptor.encode());
+    }
+  }
+
+  /**
+   * Such a segment takes no more records, whether or not it has a copy here that could be fenced.
+   */
+  boolean predatesRecovery(@Nullable SegmentDescriptor descriptor) {
+    return descriptor != null
+        && router
+            .ring()
+            .predatesRecovery(descriptor.topic().value(), descriptor.segment().id().number());
+  }
+}

@@ -87,6 +87,10 @@ final class RepairReadQueue {
         request.from(),
         request.until(),
         Math.clamp(request.maxBytes(), 1, MessageSizes.REPAIR_READ_BYTES),
-        result -> done.complete(result.map(ReadCopy.Batches::new)));
+        result ->
+            done.complete(
+                result.map(
+                    batches ->
+                        new ReadCopy.Batches(batches, store.descriptor(request.segment())))));
   }
 }

@@ -8,6 +8,7 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.topic.SegmentDescriptor;
 import dev.keel.protocol.wire.DataRequest.CompleteCopy;
 import dev.keel.protocol.wire.DataRequest.ConfirmCopies;
 import dev.keel.protocol.wire.DataRequest.DeleteCopy;
@@ -67,8 +68,12 @@ public final class ReplicaRequestHandler {
     Map<Integer, Replicate.Rejection> rejections = new LinkedHashMap<>();
     for (int i = 0; i < request.appends().size(); i++) {
       Replicate.Append append = request.appends().get(i);
-      boolean fenced = store.isFenced(append.segment());
-      if (fenced || !copyFetcher.extend(append.segment(), append.start(), append.batches())) {
+      boolean fenced =
+          store.isFenced(append.segment())
+              || context.predatesRecovery(SegmentDescriptor.decode(append.descriptor()));
+      if (fenced
+          || !copyFetcher.extend(
+              append.segment(), append.start(), append.batches(), append.descriptor())) {
         rejections.put(
             i,
             new Replicate.Rejection(fenced, Math.max(append.start(), store.end(append.segment()))));
@@ -127,6 +132,11 @@ public final class ReplicaRequestHandler {
               }
               flushThen(done);
             }));
+  }
+
+  public void describe(SegmentDescriptor descriptor, Callback<Done> done) {
+    context.describe(descriptor);
+    flushThen(done);
   }
 
   public void deleteCopy(DeleteCopy request, Callback<Done> done) {

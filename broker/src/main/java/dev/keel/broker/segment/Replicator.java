@@ -109,7 +109,12 @@ final class Replicator {
   private void enqueue(FollowerProgress follower, List<Batch> batches) {
     Segment segment = follower.writer.segment();
     senders.add(follower);
-    appends.add(new Replicate.Append(segment.id(), segment.start(), batches));
+    appends.add(
+        batches.getFirst().position() == segment.start()
+            ? new Replicate.Append(
+                segment.id(), segment.start(), batches, follower.writer.descriptor())
+            : new Replicate.Append(segment.id(), segment.start(), batches));
+    unsentBytes += appends.getLast().descriptor().length();
     follower.sent = batches.getLast().end();
     for (Batch batch : batches) {
       unsentBytes += BATCH_OVERHEAD_BYTES + batch.records().length();

@@ -1,6 +1,7 @@
 package dev.keel.broker.segment;
 
 import dev.keel.broker.clock.TimestampClock;
+import dev.keel.common.Bytes;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.Outcome;
@@ -16,6 +17,7 @@ import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.SegmentDescriptor;
 import dev.keel.protocol.topic.SegmentLoad;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest.Open;
@@ -48,7 +50,6 @@ final class SegmentWriter implements SegmentTail {
   private final DataContext context;
   private final SegmentWriters owner;
   private final TopicName topic;
-
   private final ProducerDeduplicator deduplicator;
   private final LoadMeter meter = new LoadMeter();
   private final FollowerQuorum quorum;
@@ -56,7 +57,7 @@ final class SegmentWriter implements SegmentTail {
   private final Deque<Batch> unannounced = new ArrayDeque<>(2);
   private final TailListeners tailListeners = new TailListeners();
   private Segment segment;
-  private TopicSettings settings;
+  private SegmentDescriptor descriptor;
   private long end;
   private long flushedOnMajority;
   private long overdue;
@@ -77,10 +78,10 @@ final class SegmentWriter implements SegmentTail {
   SegmentWriter(DataContext context, SegmentWriters owner, Open open, int maxRecordBytes) {
     this.context = context;
     this.owner = owner;
-    this.topic = open.topic();
+    this.topic = open.descriptor().topic();
     this.segment = open.segment();
 
-    this.settings = open.settings();
+    this.descriptor = open.descriptor();
     this.deduplicator = new ProducerDeduplicator(segment.keys(), maxRecordBytes);
     this.end = segment.start();
     this.flushedOnMajority = end;
@@ -98,8 +99,16 @@ final class SegmentWriter implements SegmentTail {
     return end;
   }
 
-  Result<AcknowledgedEnd> reopen(TopicSettings current) {
-    settings = current;
+  /** As it is stored with the copies. */
+  Bytes descriptor() {
+    return descriptor.encode();
+  }
+
+  Result<AcknowledgedEnd> reopen(SegmentDescriptor current) {
+    if (current.settingsVersion() > descriptor.settingsVersion()) {
+      descriptor = current;
+    }
+
     long nowMillis = Math.max(lastTimestampMillis, owner.clock().nowMillis());
     long laterFromMillis = committed < end ? unannounced.getFirst().timestampMillis() : nowMillis;
     return stopping
@@ -315,6 +324,9 @@ final class SegmentWriter implements SegmentTail {
       awaitingCommitNanos = context.loop().nanoTime();
     }
     unannounced.add(batch);
+    if (batch.position() == segment.start()) {
+      context.describe(descriptor);
+    }
     context.store().append(segment.id(), batch);
     context
         .store()
@@ -330,6 +342,7 @@ final class SegmentWriter implements SegmentTail {
    * Checked only on a produce, so an idle segment costs no timer and is never rolled for its age.
    */
   private void rollIfDue() {
+    TopicSettings settings = descriptor.settings();
     boolean due =
         bytes >= settings.rollAtBytes()
             || end - segment.start() >= context.maxSegmentRecords() / 2

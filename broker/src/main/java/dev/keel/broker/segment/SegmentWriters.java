@@ -4,6 +4,7 @@ import dev.keel.broker.clock.TimestampClock;
 import dev.keel.common.Done;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.AcknowledgedEnd;
@@ -62,6 +63,7 @@ public final class SegmentWriters implements ConnectionPool.Listener {
     SegmentWriter writer = writing.get(segment.id());
     if (writer == null) {
       if (!isMine(segment)
+          || context.predatesRecovery(request.descriptor())
           || context.store().isFenced(segment.id())
           || isMajorityUnreachable(segment.placement())) {
         return Result.failed(SegmentWriter.NOT_WRITER);
@@ -69,7 +71,7 @@ public final class SegmentWriters implements ConnectionPool.Listener {
       writer = new SegmentWriter(context, this, request, maxRecordBytes);
       writing.put(segment.id(), writer);
     }
-    return writer.reopen(request.settings());
+    return writer.reopen(request.descriptor());
   }
 
   public void produce(Produce request, Callback<Produce.Appended> done) {
@@ -178,6 +180,13 @@ public final class SegmentWriters implements ConnectionPool.Listener {
    */
   public void abandonUnderReplicated() {
     abandonAll(SegmentWriter::hasUnavailableFollower);
+  }
+
+  /** Abandons the segments whose vnodes have since been recovered, and may not know them. */
+  public void abandonPredatingRecovery() {
+    Ring ring = context.router().ring();
+    abandonAll(
+        writer -> ring.predatesRecovery(writer.topic().value(), writer.segment().id().number()));
   }
 
   AnnouncementTimer announcementTimer() {

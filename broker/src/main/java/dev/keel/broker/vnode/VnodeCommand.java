@@ -21,4 +21,15 @@ public sealed interface VnodeCommand {
   /** Drops the state that was handed over to a child, whose split is complete. */
   @Tag(4)
   record DropHandover(VnodeId child) implements VnodeCommand {}
+
+  /**
+   * Follows a survivor's whole log. It skips every counter to {@code floor}, and drops all members,
+   * and the names beyond the arc that the ring now gives the vnode.
+   */
+  @Tag(43)
+  record BeginRecovery(long floor, long lastHash) implements VnodeCommand {}
+
+  /** Every topic has been rebuilt from its copies, so the vnode may serve again. */
+  @Tag(44)
+  record EndRecovery() implements VnodeCommand {}
 }

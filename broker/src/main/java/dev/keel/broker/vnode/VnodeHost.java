@@ -1,7 +1,5 @@
 package dev.keel.broker.vnode;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.keel.broker.cluster.Membership;
 import dev.keel.broker.limits.RequestWaits;
 import dev.keel.broker.monitoring.StateMetrics;
@@ -295,6 +293,9 @@ public final class VnodeHost {
     if (group.equals(VnodeId.ROOT)) {
       root.start(replicaSet, leaders.watching(group, root));
     } else {
+      if (raft.awaitsRecovery(group, replicaSet)) {
+        VnodeRecovery.begin(context, raft, group, replicaSet);
+      }
       VnodeRoleListener vnodeRoleListener = new VnodeRoleListener(group);
       replicas.put(group, vnodeRoleListener);
       raft.start(
@@ -320,6 +321,7 @@ public final class VnodeHost {
     final VnodeState state = new VnodeState(context.metadata(), takingHandovers::request);
     @Nullable DiskId predecessor;
     @Nullable VnodeSplitter splitter;
+    @Nullable VnodeRecovery recovery;
 
     VnodeRoleListener(VnodeId vnode) {
       this.vnode = vnode;
@@ -327,6 +329,20 @@ public final class VnodeHost {
 
     @Override
     public void lead(Leadership<VnodeCommand, Done> leadership) {
+      if (state.isRecovering()) {
+        recovery =
+            new VnodeRecovery(
+                context,
+                vnode,
+                leadership,
+                state,
+                () -> {
+                  recovery = null;
+                  lead(leadership);
+                  leaders.wake(vnode);
+                });
+        return;
+      }
       VnodeLeader leader = serve(leadership);
       if (predecessor != null && context.replicas().isDown(predecessor)) {
         leader.takeOverFrom(predecessor);
@@ -387,7 +403,9 @@ public final class VnodeHost {
 
     @Override
     public void resign() {
-      requireNonNull(splitter).resign();
+      Optional.ofNullable(recovery).ifPresent(VnodeRecovery::resign);
+      Optional.ofNullable(splitter).ifPresent(VnodeSplitter::resign);
+      recovery = null;
       splitter = null;
       stopServing();
     }

@@ -14,6 +14,7 @@ import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.codec.Codec;
+import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.topic.TopicName;
@@ -47,6 +48,9 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
     /** Stands for the next of the pages of sealed segments, which are chunks of their own. */
     @Tag(9)
     record NextPage(TopicName topic) implements Item {}
+
+    @Tag(43)
+    record Recovering() implements Item {}
   }
 
   record Snapshot(List<Item> items) {}
@@ -68,6 +72,7 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
   private long lastHash = Long.MAX_VALUE;
 
   private int arcVersion;
+  private boolean recovering;
   private @Nullable SplitHandover handover;
 
   /** {@code onHandover} runs inside Raft, whenever this replica comes by a {@link #handover}. */
@@ -79,6 +84,10 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
 
   long lastHash() {
     return lastHash;
+  }
+
+  boolean isRecovering() {
+    return recovering;
   }
 
   int arcVersion() {
@@ -106,6 +115,11 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
           version == arcVersion ? groups.apply(change, term) : OLD_ARC;
       case VnodeCommand.Split(var map, var child) ->
           split(map, map.ring().find(child).orElseThrow(), term);
+      case VnodeCommand.BeginRecovery(long floor, long end) -> beginRecovery(floor, end);
+      case VnodeCommand.EndRecovery end -> {
+        recovering = false;
+        yield APPLIED;
+      }
       case VnodeCommand.DropHandover(var child) -> {
         handover = handover != null && handover.child().equals(child) ? null : handover;
         yield APPLIED;
@@ -135,6 +149,15 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
     return APPLIED;
   }
 
+  private Result<Done> beginRecovery(long floor, long end) {
+    topics = topics.select(topic -> Ring.hashOf(topic.value()) <= end, true);
+    topics.skipCountersTo(floor);
+    groups = groups.restart(group -> Ring.hashOf(group.value()) <= end, new Generation(floor));
+    setArc(end, arcVersion + 1, null);
+    recovering = true;
+    return APPLIED;
+  }
+
   private void setArc(long end, int version, @Nullable SplitHandover pending) {
     lastHash = end;
     arcVersion = version;
@@ -155,6 +178,9 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
             arcVersion,
             handover == null ? null : handover.withSnapshot(List.of()),
             pages.size()));
+    if (recovering) {
+      items.add(new Item.Recovering());
+    }
     topics.save(
         item -> {
           if (item instanceof TopicSnapshotItem.SealedPage(TopicName topic, Bytes page)) {
@@ -185,11 +211,13 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
 
     topics = new TopicStateMachine(settings);
     groups = new GroupStateMachine();
+    recovering = false;
     for (Item saved : CODEC.decode(Bytes.wrap(whole.array())).items()) {
       switch (saved) {
         case Item.OfTopics(var item) -> topics.restore(item);
         case Item.NextPage(var topic) ->
             topics.restore(new TopicSnapshotItem.SealedPage(topic, pages.next()));
+        case Item.Recovering mark -> recovering = true;
         case Item.OfGroups(var item) -> groups.restore(item);
         case Item.OfArc(long end, int version, SplitHandover pending, int chunks) ->
             setArc(

@@ -13,7 +13,9 @@ import dev.keel.client.internal.admin.BrokerDrains;
 import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.gateway.json.ClusterJson;
+import dev.keel.protocol.cluster.VnodeId;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -155,14 +157,29 @@ public final class ClusterCommands {
       description = "Rebuild a Raft group that has lost its majority for good.",
       footer = "  keel cluster recover root --accept-loss")
   void recover(
-      @Parameters(paramLabel = "GROUP", description = "The word root.") String group,
+      @Parameters(
+              paramLabel = "GROUP",
+              description = "A vnode's number, vnodes for all that need it, or root.")
+          String group,
       @Option(
               names = "--accept-loss",
               description = "Give up what only the lost replicas had. Without it, nothing changes.")
           boolean acceptLoss) {
-    ArgumentConverters.require(group.equals("root"), "GROUP must be root.");
-    RootRecoveryReport.of(server.ask(admin -> admin.recoverRoot(acceptLoss)), acceptLoss)
-        .print(output);
+    ArgumentConverters.require(
+        group.matches("root|vnodes|\\d{1,9}"), "GROUP must be a vnode's number, vnodes or root.");
+    if (group.equals("root")) {
+      RootRecoveryReport.of(server.ask(admin -> admin.recoverRoot(acceptLoss)), acceptLoss)
+          .print(output);
+      return;
+    }
+    try (InternalClient client = server.connect()) {
+      ClusterAdmin admin = client.clusterAdmin();
+      List<VnodeId> vnodes =
+          group.equals("vnodes")
+              ? admin.freshView().join().vnodesWithoutMajority()
+              : List.of(new VnodeId(Integer.parseInt(group)));
+      new VnodeRecoveryCommand(admin.vnodeRecoveries(), output).run(vnodes, acceptLoss);
+    }
   }
 
   private void show(ClusterStatus status) {

@@ -59,6 +59,10 @@ final class ClusterDiagnosis {
           "A vnode needs two of its three replicas: start the brokers that are down, with their disks.");
     }
     addFor(
+        "Vnodes that have lost most of their replicas",
+        view.vnodesWithoutMajority().stream().map(id -> Integer.toString(id.value())).toList(),
+        "Start a lost broker with its disk, and nothing is lost. Otherwise see keel cluster recover vnodes.");
+    addFor(
         "Topics with an offline range",
         status.offlineTopics(),
         "Start a lost broker with its disk, and nothing is lost. Otherwise see keel topic describe.");

@@ -74,6 +74,17 @@ public record ClusterMap(
     return !isLost(disk) && broker(disk).isPresent();
   }
 
+  /** The epoch since which a {@link RecoveryFence} has shut a disk out, or zero if none does. */
+  public long fencedSince(DiskId disk) {
+    return broker(disk).isPresent()
+        ? 0
+        : ring.vnodes().stream()
+            .filter(vnode -> vnode.fence().disks().contains(disk))
+            .mapToLong(Vnode::recoveryEpoch)
+            .max()
+            .orElse(0);
+  }
+
   /** The roster without the lost. */
   public List<Broker> serving() {
     return roster.stream().filter(broker -> !isLost(broker.disk())).toList();

@@ -34,6 +34,22 @@ public record ClusterView(
         && !map.isDraining(disk);
   }
 
+  /** Whether a disk is down, and lost or off the roster. */
+  public boolean isGone(DiskId disk) {
+    return !map.isServing(disk) && !isUp(disk);
+  }
+
+  /** Those of which most replicas are {@link #isGone gone}. */
+  public List<VnodeId> vnodesWithoutMajority() {
+    return map.ring().vnodes().stream()
+        .filter(
+            vnode ->
+                2 * vnode.replicas().stream().filter(this::isGone).count()
+                    > vnode.replicas().size())
+        .map(Vnode::id)
+        .toList();
+  }
+
   public boolean isSuspected(DiskId disk) {
     BrokerLiveness seen = liveness.get(disk);
     return seen != null && seen.suspected();

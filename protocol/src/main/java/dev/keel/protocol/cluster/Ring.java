@@ -27,6 +27,16 @@ public record Ring(List<Vnode> vnodes) {
     return vnodes.get(indexOf(hash));
   }
 
+  /** Whether a segment of the topic of this name is from before a recovery of its vnode. */
+  public boolean predatesRecovery(String topic, long segmentNumber) {
+    return segmentNumber < at(hashOf(topic)).fence().floor();
+  }
+
+  /** The epoch of the latest map that ordered the recovery of a vnode, or zero. */
+  public long lastRecoveryEpoch() {
+    return vnodes.stream().mapToLong(Vnode::recoveryEpoch).max().orElseThrow();
+  }
+
   public Optional<Vnode> find(VnodeId id) {
     return vnodes.stream().filter(vnode -> vnode.id().equals(id)).findFirst();
   }
@@ -59,7 +69,12 @@ public record Ring(List<Vnode> vnodes) {
     List<Vnode> grown = new ArrayList<>(vnodes);
     grown.add(
         indexOf(parent.start()) + 1,
-        new Vnode(id, start, ReplicaSet.initial(replicas), parent.id()));
+        new Vnode(
+            id,
+            start,
+            ReplicaSet.initial(replicas),
+            parent.id(),
+            new RecoveryFence(parent.fence().count(), List.of())));
     return new Ring(List.copyOf(grown));
   }
 
@@ -70,7 +85,8 @@ public record Ring(List<Vnode> vnodes) {
             .map(
                 vnode ->
                     children.contains(vnode.id())
-                        ? new Vnode(vnode.id(), vnode.start(), vnode.replicaSet(), null)
+                        ? new Vnode(
+                            vnode.id(), vnode.start(), vnode.replicaSet(), null, vnode.fence())
                         : vnode)
             .toList());
   }

@@ -54,6 +54,10 @@ public record KeyRange(long from, long to) {
     return from <= other.from && other.to <= to;
   }
 
+  public boolean overlaps(KeyRange other) {
+    return from < other.to && other.from < to;
+  }
+
   public List<KeyRange> halves() {
     long middle = from + width() / 2;
     return List.of(new KeyRange(from, middle), new KeyRange(middle, to));

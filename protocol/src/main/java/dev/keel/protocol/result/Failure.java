@@ -27,6 +27,11 @@ public record Failure(
   public static final Failure STUCK =
       refused(ErrorCode.UNAVAILABLE, "One of this broker's threads is stuck: restart the broker.");
 
+  public static final Failure FENCED =
+      refused(
+          ErrorCode.UNAVAILABLE,
+          "A vnode has been recovered without the calling broker, which must register again.");
+
   public static Failure refused(ErrorCode code, String message) {
     return new Failure(code, Outcome.REFUSED, message, null);
   }

@@ -2,7 +2,6 @@ package dev.keel.protocol.wire;
 
 import dev.keel.common.Bytes;
 import dev.keel.common.Done;
-import dev.keel.common.TopicSettings;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.BootHistory;
 import dev.keel.protocol.cluster.DiskId;
@@ -17,6 +16,8 @@ import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.SegmentDescriptor;
 import dev.keel.protocol.topic.TopicName;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +87,12 @@ public sealed interface DataRequest<R> extends Request<R> {
   @Tag(103)
   record Replicate(List<Append> appends)
       implements DataRequest<Replicate.Rejections>, BetweenBrokers {
-    public record Append(SegmentId segment, long start, List<Batch> batches) {}
+    /** The encoded {@link SegmentDescriptor} goes with a segment's first batch only. */
+    public record Append(SegmentId segment, long start, List<Batch> batches, Bytes descriptor) {
+      public Append(SegmentId segment, long start, List<Batch> batches) {
+        this(segment, start, batches, Bytes.EMPTY);
+      }
+    }
 
     /**
      * Why an append was not taken: the segment is fenced, or the copy reaches only to {@code end}.
@@ -99,8 +105,12 @@ public sealed interface DataRequest<R> extends Request<R> {
 
   /** Has the writer open its segment, if it has not, and report its progress. */
   @Tag(104)
-  record Open(TopicName topic, TopicSettings settings, Segment segment, long notBeforeMillis)
-      implements DataRequest<AcknowledgedEnd>, BetweenBrokers {}
+  record Open(SegmentDescriptor descriptor, long notBeforeMillis)
+      implements DataRequest<AcknowledgedEnd>, BetweenBrokers {
+    public Segment segment() {
+      return descriptor.segment();
+    }
+  }
 
   /** Has the writer stop for good, and answer once a majority holds all that it took. */
   @Tag(105)
@@ -165,7 +175,8 @@ public sealed interface DataRequest<R> extends Request<R> {
   @Tag(112)
   record ReadCopy(SegmentId segment, long from, long until, int maxBytes, boolean urgent)
       implements DataRequest<ReadCopy.Batches>, BetweenBrokers {
-    public record Batches(List<Batch> batches) {}
+    /** With the copy's encoded {@link SegmentDescriptor}, for a replica that fills its own. */
+    public record Batches(List<Batch> batches, Bytes descriptor) {}
   }
 
   /**
@@ -237,6 +248,48 @@ public sealed interface DataRequest<R> extends Request<R> {
      * @param intact how far it is known to be sound
      */
     public record Ends(Map<SegmentId, Long> held, Map<SegmentId, Long> intact) {}
+  }
+
+  /**
+   * Has a replica flush a descriptor that no append brings: that of an idle segment, or one with
+   * new settings.
+   */
+  @Tag(145)
+  record Describe(SegmentDescriptor descriptor) implements DataRequest<Done>, BetweenBrokers {}
+
+  /** A step of a vnode's recovery. A broker answers only once its map has the order. */
+  sealed interface Sweep<R> extends DataRequest<R>, BetweenBrokers {
+    /** Where the vnode's arc begins. */
+    long firstHash();
+
+    /** Its {@link RecoveryFence#floor}. */
+    long floor();
+  }
+
+  /** Asks for a page of the topics in an arc of which a broker has copies. */
+  @Tag(143)
+  record ListCopiedTopics(long firstHash, long lastHash, long floor, SegmentId after)
+      implements Sweep<ListCopiedTopics.Topics> {
+    /** {@code last} is where to go on, or null at the end. */
+    public record Topics(Map<TopicId, TopicName> names, @Nullable SegmentId last) {}
+  }
+
+  /** Fences a page of a broker's copies of one topic, of those below the floor, and lists them. */
+  @Tag(144)
+  record FenceTopic(long firstHash, long floor, SegmentId after)
+      implements Sweep<FenceTopic.Copies> {
+    /** {@code held} is how far it reaches with any damaged version. */
+    public record Copy(SegmentDescriptor descriptor, CopySummary intact, long held) {}
+
+    /**
+     * The page.
+     *
+     * @param deleted the numbers of the segments that the vnode has had it delete
+     * @param lowestKept and those below this, which is the highest of all if the topic was deleted
+     * @param last where to go on, or null at the end
+     */
+    public record Copies(
+        List<Copy> copies, List<Long> deleted, long lowestKept, @Nullable SegmentId last) {}
   }
 
   /** Asks where a replica's copy ends, acknowledged or not. */

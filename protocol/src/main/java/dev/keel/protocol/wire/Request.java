@@ -12,6 +12,7 @@ import dev.keel.protocol.cluster.RootRecoveryPlan;
 import dev.keel.protocol.cluster.RootStatus;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.cluster.VnodeRecoveryPlan;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.codec.WireInput;
 import dev.keel.protocol.group.Generation;
@@ -35,6 +36,7 @@ public sealed interface Request<R>
         Request.SplitVnode,
         Request.RecoverRoot,
         Request.SurveyRoot,
+        Request.RecoverVnode,
         Request.Relay,
         Request.Heartbeat {
   /**
@@ -84,6 +86,16 @@ public sealed interface Request<R>
   record SurveyRoot(
       ClusterId cluster, @Nullable Era promise, long epoch, AccessList.@Nullable Version tokens)
       implements Request<RootRemains>, BetweenBrokers {}
+
+  /**
+   * Asks the root's leader how it would recover a vnode that has lost its majority for good.
+   *
+   * @param accepted a plan that it gave, to carry that out. The answer comes once the map has the
+   *     order
+   */
+  @Tag(43)
+  record RecoverVnode(VnodeId vnode, @Nullable VnodeRecoveryPlan accepted)
+      implements Request<VnodeRecoveryPlan> {}
 
   /** Has a replica make one attempt at a leader that it can reach and the caller cannot. */
   @Tag(4)

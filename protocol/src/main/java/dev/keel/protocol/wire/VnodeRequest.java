@@ -32,9 +32,11 @@ public sealed interface VnodeRequest<R> extends Request<R>
    */
   long lastHash();
 
-  /** Whether the request is read-only, and hands out neither a writer nor an assignment. */
+  /** Whether the request is read-only, and hands out no writer, assignment or permit. */
   default boolean isServedInMinority() {
-    return (this instanceof ById && !(this instanceof RevokePermits))
+    return (this instanceof ById
+            && !(this instanceof RevokePermits)
+            && !(this instanceof ConfirmFetches))
         || this instanceof TopicRequest.DescribeTopic
         || this instanceof GroupRequest.DescribeGroup;
   }

@@ -41,6 +41,9 @@ final class VnodeRoute {
    */
   private @Nullable DiskId relay;
 
+  /** A leader of a lower term is among the replicas that a recovery has given up. */
+  private Term lowestTerm = Term.NONE;
+
   private boolean trusted;
   private boolean searching;
   private int lastAsked;
@@ -54,6 +57,11 @@ final class VnodeRoute {
 
   void setReplicas(List<DiskId> current) {
     replicas = current;
+  }
+
+  void setLowestTerm(Term term) {
+    lowestTerm = term;
+    trusted &= hint != null && !term.isAfter(hint.term());
   }
 
   @Nullable LeaderHint lastKnown() {
@@ -110,6 +118,7 @@ final class VnodeRoute {
   }
 
   void forgetLeader() {
+    lowestTerm = Term.NONE;
     hint = null;
     trusted = false;
   }
@@ -135,6 +144,9 @@ final class VnodeRoute {
   }
 
   private void trust(LeaderHint newHint, @Nullable DiskId through) {
+    if (lowestTerm.isAfter(newHint.term())) {
+      return;
+    }
     if (hint != null && newHint.term().isAfter(hint.term())) {
       router.reportNewTerm();
     }

@@ -9,6 +9,7 @@ import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Routes;
+import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.wire.Request;
@@ -66,10 +67,14 @@ public final class VnodeRouter {
       view.map()
           .replicaSets()
           .forEach(
-              (group, replicaSet) ->
-                  route(group)
-                      .setReplicas(
-                          replicaSet.hosts().stream().map(ReplicaIncarnation::disk).toList()));
+              (group, replicaSet) -> {
+                route(group)
+                    .setReplicas(
+                        replicaSet.hosts().stream().map(ReplicaIncarnation::disk).toList());
+                route(group)
+                    .setLowestTerm(
+                        replicaSet.recovery() == null ? Term.NONE : replicaSet.recovery().term());
+              });
     }
     // A view lists every vnode's leader in a stable order, and few of them are news.
     for (int i = 0; i < view.leaders().size(); i++) {

@@ -2,6 +2,7 @@ package dev.keel.storage.catalog;
 
 import static dev.keel.protocol.Invariant.check;
 
+import dev.keel.common.Bytes;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.storage.format.BatchHeader;
@@ -160,7 +161,7 @@ public final class SegmentCatalog {
     var unused = applyToRecent(change, onDead);
   }
 
-  long lowestKept(long topicId) {
+  public long lowestKept(long topicId) {
     Topic topic = topics.get(new TopicId(topicId));
     return topic == null ? Long.MIN_VALUE : topic.lowestKept;
   }
@@ -177,6 +178,7 @@ public final class SegmentCatalog {
     return switch (change) {
       case SegmentChange.Append(var segment, var batch) -> append(segment, batch, onDead);
       case SegmentChange.Advance(var segment, var copyState) -> advance(segment, copyState, onDead);
+      case SegmentChange.Describe(var segment, var descriptor) -> describe(segment, descriptor);
       case SegmentChange.Damaged(var segment) -> startNewVersion(segment, onDead);
       case SegmentChange.DeleteBelow(var lowestKept) -> deleteBelow(lowestKept, onDead);
     };
@@ -187,6 +189,15 @@ public final class SegmentCatalog {
       return false;
     }
     recentCopy(segment).append(batch, counter, onDead);
+    return true;
+  }
+
+  private boolean describe(SegmentId segment, Bytes descriptor) {
+    SegmentCopy copy = copy(segment);
+    if (copy.copyState() == CopyState.DELETED || copy.descriptor().equals(descriptor)) {
+      return false;
+    }
+    recentCopy(segment).describe(descriptor);
     return true;
   }
 

@@ -1,10 +1,12 @@
 package dev.keel.storage.catalog;
 
+import dev.keel.common.Bytes;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.storage.format.BatchHeader;
 import dev.keel.storage.format.ChunkWriter;
+import dev.keel.storage.format.Varint;
 import dev.keel.storage.journal.CopyState;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
@@ -34,6 +36,7 @@ public final class SegmentCopy {
   private CopyState copyState = CopyState.OPEN;
   private CopyVersion current = new CopyVersion(0);
   private @Nullable CopyVersion damagedVersion;
+  private Bytes descriptor = Bytes.EMPTY;
 
   SegmentCopy(long topic, long number) {
     this.topic = topic;
@@ -42,6 +45,10 @@ public final class SegmentCopy {
 
   public CopyState copyState() {
     return copyState;
+  }
+
+  public Bytes descriptor() {
+    return descriptor;
   }
 
   /** The version that appends go to. */
@@ -79,6 +86,7 @@ public final class SegmentCopy {
   boolean isSameAs(SegmentCopy finished) {
     return isFinished()
         && copyState == finished.copyState
+        && descriptor.equals(finished.descriptor)
         && current.number() == finished.current.number()
         && current.end() == finished.current.end();
   }
@@ -101,6 +109,10 @@ public final class SegmentCopy {
     if (damagedVersion != null && current.end() >= damagedVersion.end()) {
       dropDamagedVersion(onDead);
     }
+  }
+
+  void describe(Bytes next) {
+    descriptor = next;
   }
 
   void advance(CopyState next) {
@@ -136,6 +148,8 @@ public final class SegmentCopy {
     out.putByte(damagedVersion == null ? 0 : 1);
     damagedVersion().ifPresent(old -> old.put(out));
     lastSequences.writeTo(out);
+    Varint.put(out, descriptor.length());
+    out.put(ByteBuffer.wrap(descriptor.array()), descriptor.offset(), descriptor.length());
   }
 
   static SegmentCopy get(long topic, long number, ByteBuffer in) {
@@ -144,6 +158,9 @@ public final class SegmentCopy {
     copy.current = CopyVersion.get(in);
     copy.damagedVersion = in.get() == 0 ? null : CopyVersion.get(in);
     copy.lastSequences.readFrom(in);
+    byte[] descriptor = new byte[Varint.getInt(in)];
+    in.get(descriptor);
+    copy.descriptor = descriptor.length == 0 ? Bytes.EMPTY : Bytes.wrap(descriptor);
     return copy;
   }
 }

@@ -12,10 +12,10 @@ import java.util.regex.Pattern;
  * version and one value.
  */
 public enum FileKind {
-  JOURNAL("journal", 0x4b4a4e4c, 5),
+  JOURNAL("journal", 0x4b4a4e4c, 6),
   SORTED("sorted", 0x4b535254, 4),
-  CHECKPOINT("checkpoint", 0x4b43504b, 6),
-  CATALOG("catalog", 0x4b434154, 2);
+  CHECKPOINT("checkpoint", 0x4b43504b, 7),
+  CATALOG("catalog", 0x4b434154, 3);
 
   public static final int HEADER_BYTES = 20;
 

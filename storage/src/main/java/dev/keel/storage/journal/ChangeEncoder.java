@@ -27,7 +27,9 @@ public final class ChangeEncoder {
     long address = writeBuffer.end();
     ChangeFormat.put(scratch.clear(), change);
     writeBuffer.put(scratch.array(), 0, scratch.position());
-    writeBuffer.put(records.array(), records.offset(), records.length());
+    Bytes rest =
+        change instanceof SegmentChange.Describe describe ? describe.descriptor() : records;
+    writeBuffer.put(rest.array(), rest.offset(), rest.length());
     count(change);
     return address;
   }
@@ -42,6 +44,7 @@ public final class ChangeEncoder {
     switch (change) {
       case SegmentChange.Append append -> appendedBytes += append.sizeBytes();
       case SegmentChange.Advance advance -> deletes |= advance.copyState() == CopyState.DELETED;
+      case SegmentChange.Describe describe -> {}
       case SegmentChange.Damaged damaged -> {}
       case SegmentChange.DeleteBelow below -> deletes = true;
     }

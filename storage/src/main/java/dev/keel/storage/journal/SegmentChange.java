@@ -1,16 +1,17 @@
 package dev.keel.storage.journal;
 
+import dev.keel.common.Bytes;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.storage.format.BatchHeader;
 
 /**
- * A change to this broker's segment copies: an append, a change of state, a report of damage, or a
- * deletion. It is stored as a tag, the segment, and the fields of its kind.
+ * A change to this broker's segment copies: an append, a descriptor, a change of state, a report of
+ * damage, or a deletion. It is stored as a tag, the segment, and the fields of its kind.
  */
 public sealed interface SegmentChange {
   int PREFIX_BYTES = Byte.BYTES + 2 * Long.BYTES;
 
-  /** The most that a change takes, without its records. */
+  /** The most that a change takes, without its records or its descriptor. */
   int LONGEST_BYTES = PREFIX_BYTES + BatchHeader.BYTES;
 
   SegmentId segment();
@@ -32,6 +33,9 @@ public sealed interface SegmentChange {
   }
 
   record Advance(SegmentId segment, CopyState copyState) implements SegmentChange {}
+
+  /** Stores bytes beside a copy, for the store's user. */
+  record Describe(SegmentId segment, Bytes descriptor) implements SegmentChange {}
 
   /** Marks a copy's current version damaged, and starts a new, empty one. */
   record Damaged(SegmentId segment) implements SegmentChange {}

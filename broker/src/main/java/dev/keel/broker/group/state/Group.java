@@ -219,6 +219,14 @@ public record Group(
     return next.reassignedSince(this);
   }
 
+  /** After a recovery nothing is known of who holds keys or permits, or of what was handed over. */
+  Group restartedAt(Generation first) {
+    List<SubscribedTopic> topics =
+        subscribedTopics.stream().map(topic -> topic.withDormant(false)).toList();
+    return new Group(
+        name, first, List.of(), List.of(), topics, HandoverHistory.none(first), first, account);
+  }
+
   Group keepingHandovers(int count) {
     return new Group(
         name,

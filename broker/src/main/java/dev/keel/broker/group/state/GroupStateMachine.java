@@ -213,6 +213,17 @@ public final class GroupStateMachine {
     return side;
   }
 
+  /** The chosen groups after a recovery: with their cursors, no members, and unused generations. */
+  public GroupStateMachine restart(Predicate<GroupName> chosen, Generation first) {
+    GroupStateMachine next = new GroupStateMachine();
+    next.highestDeleted = first;
+    next.budget.limitTo(budget.limitBytes());
+    all().stream()
+        .filter(group -> chosen.test(group.name()))
+        .forEach(group -> next.keep(group.restartedAt(first)));
+    return next;
+  }
+
   public void save(Consumer<GroupSnapshotItem> out) {
     out.accept(new GroupSnapshotItem.Counters(highestDeleted));
     out.accept(new GroupSnapshotItem.Budget(budget.limitBytes()));

@@ -44,7 +44,6 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.search.SearchQuery;
 import dev.keel.protocol.search.TopicHit;
-import dev.keel.protocol.segment.AcknowledgedEnd;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
@@ -380,10 +379,9 @@ public final class TopicLeader {
                         request.id(),
                         done,
                         topic -> {
-                          // Each progress request carries the new settings to the writer.
-                          Gather.<ActiveRange, AcknowledgedEnd>each(
+                          Gather.<ActiveRange, Done>each(
                               List.copyOf(topic.ranges()),
-                              (range, told) -> opener.progress(topic, range, told),
+                              (range, told) -> opener.spreadSettings(topic, range, told),
                               results -> done.ok(describe(topic)));
                         })));
   }

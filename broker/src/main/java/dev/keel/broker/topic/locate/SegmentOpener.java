@@ -9,10 +9,13 @@ import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.segment.AcknowledgedEnd;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.DataRequest.Open;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -85,14 +88,27 @@ public final class SegmentOpener {
                     topic, range, SealReason.WRITER_FAILED, replaced -> done.fail(askAgain))));
   }
 
+  /** Gives a topic's new settings to a range's writer, and then to each replica that is up. */
+  public void spreadSettings(Topic topic, ActiveRange range, Callback<Done> done) {
+    progress(topic, range, told -> describe(topic, topic.rangeAt(range.keys().from()), done));
+  }
+
+  /** Has each replica that is up store the segment's descriptor, even if it has no record yet. */
+  public void describe(Topic topic, ActiveRange range, Callback<Done> done) {
+    var describe = new DataRequest.Describe(topic.descriptorOf(range));
+    Gather.<DiskId, Done>each(
+        range.placement().replicas().stream().filter(context::isUsable).toList(),
+        (replica, stored) -> context.replicas().call(replica, describe, stored),
+        results -> done.ok(Done.DONE));
+  }
+
   /** Asks the writer how far it is, and does nothing about a failure. */
   public void sendOpen(Topic topic, ActiveRange range, Callback<AcknowledgedEnd> done) {
     if (sealer.isSealing(range)) {
       done.refuse(ErrorCode.MOVED, "The segment is being sealed.");
       return;
     }
-    Open request =
-        new Open(topic.name(), topic.settings(), range.segment(), range.notBeforeMillis());
+    Open request = new Open(topic.descriptorOf(range), range.notBeforeMillis());
     context
         .replicas()
         .call(

@@ -170,8 +170,22 @@ public final class ProducerTable {
   /** After a sealed segment has lost records, no number shows that a record is stored. */
   public void doubtSealed() {
     limitRows(0);
+    doubtNames();
+  }
+
+  /** Raises each name's floor over all its numbers, since any of them may have been skipped. */
+  public void doubtNames() {
     limitSteps(0);
     List.copyOf(names.values()).forEach(named -> put(named.skippedTo(named.next())));
+  }
+
+  /** Nothing is known of the unnamed producers of this segment. */
+  public void doubtSegment(long segment, KeyRange keys) {
+    forgottenThrough = forgottenThrough.max(StepFunction.over(keys, segment));
+  }
+
+  public boolean hasNames() {
+    return !names.isEmpty();
   }
 
   public boolean isEmpty() {
@@ -297,7 +311,7 @@ public final class ProducerTable {
   private void forgetOldestSegment() {
     SegmentProducers oldest = segments.removeFirst();
     rows -= oldest.weight();
-    forgottenThrough = forgottenThrough.max(StepFunction.over(oldest.keys(), oldest.segment()));
+    doubtSegment(oldest.segment(), oldest.keys());
   }
 
   private void add(SegmentProducers segment) {

@@ -82,12 +82,17 @@ public final class NeededCopies {
     if (sealed != null && !sealed.replicas().contains(holder)) {
       unlisted.add(sealed);
     }
-    if ((sealed == null ? !topic.hasEverOpened(id) : sealed.replicas().contains(holder))
+    if ((sealed == null ? mayBeUnknown(topic, id) : sealed.replicas().contains(holder))
         || topic.rangeOf(id).isPresent()
         || topics.tails().isHeldBy(holder, id)
         || topics.replicaTasks().isCompleting(holder, id)) {
       needed.add(id);
     }
+  }
+
+  /** A recovery has not heard of a segment whose copies were all on lost brokers. */
+  private boolean mayBeUnknown(Topic topic, SegmentId id) {
+    return !topic.hasEverOpened(id) || id.number() < topics.counterFloor();
   }
 
   /** A replica that lacks a copy is given the task of completing it. */

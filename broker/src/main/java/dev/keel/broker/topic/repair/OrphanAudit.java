@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.state.PossibleTail;
 import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.common.Bytes;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.BootHistory;
@@ -98,7 +99,7 @@ public final class OrphanAudit {
               failure ->
                   done.complete(
                       failure.code() == ErrorCode.MOVED
-                          ? Result.ok(new ReadCopy.Batches(List.of()))
+                          ? Result.ok(new ReadCopy.Batches(List.of(), Bytes.EMPTY))
                           : Result.failed(failure)));
       context.replicas().call(tail.holder(), readCopy, noneIfDamaged);
     } else {

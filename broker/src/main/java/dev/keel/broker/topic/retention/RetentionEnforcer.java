@@ -16,6 +16,8 @@ import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.SegmentId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Decides which segments a topic's settings no longer ask to be kept.
@@ -97,8 +99,31 @@ public final class RetentionEnforcer {
   private void expire(long now) {
     for (Topic topic : context.topics().all()) {
       if (limitsAge(topic) || topic.settings().retentionBytes() != TopicSettings.UNLIMITED) {
-        expiries.add(topic, limit -> expired(topic, topic.sealedSegments().oldest(limit), now));
+        expiries.add(
+            topic,
+            limit -> {
+              List<SealedSegment> expired =
+                  expired(topic, topic.sealedSegments().oldest(limit), now);
+              describeSuccessors(topic, expired);
+              return expired;
+            });
       }
+    }
+  }
+
+  /**
+   * If a range is idle, nothing else on its disks would tell a recovery that it has had records.
+   */
+  private void describeSuccessors(Topic topic, List<SealedSegment> expired) {
+    if (!expired.isEmpty()) {
+      Set<Long> numbers =
+          expired.stream().map(each -> each.id().number()).collect(Collectors.toSet());
+      topic.ranges().stream()
+          .filter(
+              range ->
+                  range.predecessors().stream()
+                      .anyMatch(before -> numbers.contains(before.number())))
+          .forEach(range -> opener.describe(topic, range, Callback.ignore()));
     }
   }
 

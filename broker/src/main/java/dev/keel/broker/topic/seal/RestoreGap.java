@@ -15,7 +15,7 @@ import java.util.random.RandomGenerator;
  * small as the share of all positions that either uses. So no id is used twice, and each history
  * knows the other's cursors, which lie among its {@link SkippedPositions}.
  */
-final class RestoreGap {
+public final class RestoreGap {
   private static final long FIRST_SPREAD = 1L << 54;
 
   /** The spread halves with every 2^57 positions, so they last for billions of gaps. */
@@ -35,7 +35,10 @@ final class RestoreGap {
   }
 
   static long beyond(long position, RandomGenerator random) {
-    long spread = Math.max(Segment.MAX_RECORDS, FIRST_SPREAD >> (position >> HALVING_BITS));
-    return position + 1 + random.nextLong(spread);
+    return position + 1 + random.nextLong(longestAfter(position));
+  }
+
+  public static long longestAfter(long position) {
+    return Math.max(Segment.MAX_RECORDS, FIRST_SPREAD >> (position >> HALVING_BITS));
   }
 }

@@ -4,6 +4,7 @@ import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Placement;
+import dev.keel.protocol.segment.Predecessor;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     again
  * @param sealing set once a leader has begun the seal; every later leader must finish it
  * @param reviving set once an operator has allowed the seal to end without a majority
+ * @param predecessors for the {@link SegmentDescriptor}
  */
 public record ActiveRange(
     Segment segment,
@@ -27,7 +29,8 @@ public record ActiveRange(
     long notBeforeMillis,
     List<DiskId> formerFollowers,
     @Nullable SealPlan sealing,
-    boolean reviving)
+    boolean reviving,
+    List<Predecessor> predecessors)
     implements ReplicatedSegment {
   public KeyRange keys() {
     return segment.keys();
@@ -61,13 +64,21 @@ public record ActiveRange(
     return survivors(map).size() < placement().majority();
   }
 
+  /** What its successors follow, if it ends there. */
+  List<Predecessor> predecessorsAfter(long end) {
+    return end > segment.start()
+        ? List.of(new Predecessor(id().number(), keys(), segment.start(), end))
+        : predecessors;
+  }
+
   ActiveRange sealedBy(SealPlan plan) {
     return new ActiveRange(
-        segment, layoutVersion, notBeforeMillis, formerFollowers, plan, reviving);
+        segment, layoutVersion, notBeforeMillis, formerFollowers, plan, reviving, predecessors);
   }
 
   ActiveRange revived() {
-    return new ActiveRange(segment, layoutVersion, notBeforeMillis, formerFollowers, sealing, true);
+    return new ActiveRange(
+        segment, layoutVersion, notBeforeMillis, formerFollowers, sealing, true, predecessors);
   }
 
   ActiveRange replacing(DiskId out, DiskId in) {
@@ -77,6 +88,7 @@ public record ActiveRange(
         notBeforeMillis,
         Stream.concat(formerFollowers.stream(), Stream.of(out)).toList(),
         null,
-        false);
+        false,
+        predecessors);
   }
 }

@@ -29,6 +29,11 @@ public record SealedSegment(
     implements ReplicatedSegment {
   static final long UNDATED = Long.MAX_VALUE;
 
+  public static SealedSegment undated(
+      Segment segment, long end, long bytes, long lastTimestampMillis, List<DiskId> replicas) {
+    return new SealedSegment(segment, end, bytes, lastTimestampMillis, UNDATED, replicas);
+  }
+
   @Override
   public SegmentId id() {
     return segment.id();

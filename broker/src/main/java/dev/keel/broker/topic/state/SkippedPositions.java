@@ -58,6 +58,11 @@ public final class SkippedPositions {
     byKeys.values().removeIf(Map::isEmpty);
   }
 
+  void dropEndingAt(long position) {
+    byKeys.values().forEach(skips -> skips.values().remove(position));
+    byKeys.values().removeIf(Map::isEmpty);
+  }
+
   void forEach(Consumer<Skip> action) {
     byKeys.forEach(
         (keys, skips) ->

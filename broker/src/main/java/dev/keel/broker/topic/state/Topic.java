@@ -14,10 +14,12 @@ import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Placement;
+import dev.keel.protocol.segment.Predecessor;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.OfflineRange;
+import dev.keel.protocol.topic.SegmentDescriptor;
 import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.topic.SharedFloor;
 import dev.keel.protocol.topic.TopicDescription;
@@ -99,7 +101,7 @@ public final class Topic {
     return settings;
   }
 
-  long settingsVersion() {
+  public long settingsVersion() {
     return settingsVersion;
   }
 
@@ -187,6 +189,16 @@ public final class Topic {
 
   public Optional<ActiveRange> rangeOf(SegmentId segment) {
     return ranges.values().stream().filter(range -> range.id().equals(segment)).findFirst();
+  }
+
+  public SegmentDescriptor descriptorOf(ActiveRange range) {
+    return new SegmentDescriptor(
+        name,
+        settings,
+        settingsVersion,
+        range.layoutVersion(),
+        range.segment(),
+        range.predecessors());
   }
 
   public boolean hasOfflineRange(ClusterMap map) {
@@ -285,7 +297,12 @@ public final class Topic {
   }
 
   /** Replaces whatever ranges lie within the plan's keys by its successors. */
-  void open(SealPlan plan, List<Placement> placements, long start, long notBeforeMillis) {
+  void open(
+      SealPlan plan,
+      List<Placement> placements,
+      long start,
+      long notBeforeMillis,
+      Collection<Predecessor> predecessors) {
     Map<Long, ActiveRange> ending = ranges.subMap(plan.keys().from(), plan.keys().to());
     boolean isRoll = ending.size() == plan.successors().size();
     long version = isRoll ? rangeAt(plan.keys().from()).layoutVersion() : layoutVersion;
@@ -305,8 +322,32 @@ public final class Topic {
       }
       Segment segment =
           new Segment(new SegmentId(id, nextNumber++), keys, start, placements.get(i));
-      put(new ActiveRange(segment, version, notBeforeMillis, List.of(), null, false));
+      List<Predecessor> own =
+          predecessors.stream().filter(before -> before.keys().overlaps(keys)).toList();
+      put(new ActiveRange(segment, version, notBeforeMillis, List.of(), null, false, own));
     }
+  }
+
+  void addBoundariesOf(KeyRange keys) {
+    boundaries.add(keys.from());
+    boundaries.add(keys.to() % KeyRange.SPACE);
+  }
+
+  /** Ends a recovery. No number or version below {@code counterFloor} is used again. */
+  void reopen(RecoveryStep.Reopen step, long version, long counterFloor) {
+    nextNumber = Math.max(nextNumber, counterFloor);
+    settingsVersion = Math.max(settingsVersion, counterFloor);
+    layoutVersion = version;
+    // The seals that opened them may never have been committed.
+    ranges.values().forEach(range -> skipped.dropEndingAt(range.segment().start()));
+    ranges.clear();
+    step.ranges().forEach(this::addBoundariesOf);
+    open(
+        new SealPlan(KeyRange.ALL, step.ranges()),
+        step.placements(),
+        step.start(),
+        step.notBeforeMillis(),
+        step.predecessors());
   }
 
   void noteLayoutChange(long version, boolean split) {

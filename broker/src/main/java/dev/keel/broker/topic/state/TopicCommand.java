@@ -160,6 +160,9 @@ public sealed interface TopicCommand {
   @Tag(23)
   record CutSegments(TopicId topic, Map<SegmentId, Long> ends) implements TopicCommand {}
 
+  @Tag(46)
+  record Recover(RecoveryStep step) implements TopicCommand {}
+
   /** Removes a disk from the replicas of these sealed segments. */
   @Tag(20)
   record RemoveReplica(DiskId disk, List<SegmentId> segments) implements TopicCommand {}

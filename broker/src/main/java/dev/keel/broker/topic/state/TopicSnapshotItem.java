@@ -15,7 +15,7 @@ import java.util.List;
 /** One item in a snapshot of a vnode's topics. Ranges and segments follow their topic's header. */
 public sealed interface TopicSnapshotItem {
   @Tag(1)
-  record Counters(long layoutVersion, long deletions) implements TopicSnapshotItem {}
+  record Counters(long layoutVersion, long deletions, long floor) implements TopicSnapshotItem {}
 
   @Tag(2)
   record TopicHeader(

@@ -14,6 +14,7 @@ import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.CopySummary;
+import dev.keel.protocol.segment.Predecessor;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.OrphanedTail;
@@ -23,9 +24,11 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -56,6 +59,7 @@ public final class TopicStateMachine {
   private final TailVerdicts verdicts = new TailVerdicts(this);
   private final SealedSegmentEditor editor = new SealedSegmentEditor(this, replicaTasks);
   private final VnodeProducers producers = new VnodeProducers(this);
+  private final RecoveryApplier recovery = new RecoveryApplier(this, editor);
   private long revision;
 
   /**
@@ -64,6 +68,7 @@ public final class TopicStateMachine {
   private long layoutVersion;
 
   private long deletions;
+  private long counterFloor;
 
   public TopicStateMachine(MetadataSettings packing) {
     this.packing = packing;
@@ -109,6 +114,21 @@ public final class TopicStateMachine {
   /** How many topics this vnode has ever deleted. */
   public long deletions() {
     return deletions;
+  }
+
+  /** All numbers and versions from before the vnode's last recovery are below this. */
+  public long counterFloor() {
+    return counterFloor;
+  }
+
+  public void skipCountersTo(long floor) {
+    counterFloor = floor;
+    layoutVersion = Math.max(layoutVersion, floor);
+    deletions = Math.max(deletions, floor);
+  }
+
+  long nextLayoutVersion() {
+    return ++layoutVersion;
   }
 
   public ReplicaTaskQueues replicaTasks() {
@@ -192,6 +212,7 @@ public final class TopicStateMachine {
         replicaTasks.finish(finish.replica(), finish.task());
         yield APPLIED;
       }
+      case TopicCommand.Recover(var step) -> recovery.apply(step);
       case TopicCommand.JudgeTails judge -> verdicts.judge(judge);
       case TopicCommand.DiscardTail discard -> verdicts.discard(discard.tail());
     };
@@ -216,29 +237,45 @@ public final class TopicStateMachine {
     if (!hasRoomForRanges(create.owner(), create.placements().size())) {
       return NO_ROOM_FOR_RANGES;
     }
+    Topic topic = make(create.topic(), create.id(), create.settings());
+    topic.chargeTo(create.owner());
+    topic.open(
+        new SealPlan(KeyRange.ALL, KeyRange.cut(create.placements().size())),
+        create.placements(),
+        0,
+        0,
+        List.of());
+    return APPLIED;
+  }
+
+  /** A topic that has no ranges yet. */
+  Topic make(TopicName name, TopicId id, TopicSettings settings) {
     Topic topic =
         new Topic(
             new TopicSnapshotItem.TopicHeader(
-                create.topic(),
-                create.id(),
-                create.settings(),
+                name,
+                id,
+                settings,
                 0,
                 ++layoutVersion,
-                1,
+                counterFloor + 1,
                 StepFunction.ZERO,
                 List.of(),
                 0,
                 List.of()),
             packing);
-    topic.open(
-        new SealPlan(KeyRange.ALL, KeyRange.cut(create.placements().size())),
-        create.placements(),
-        0,
-        0);
-    topic.chargeTo(create.owner());
     add(topic);
     producers.created(topic);
-    return APPLIED;
+    return topic;
+  }
+
+  void remove(Topic topic, List<CopySummary> ends) {
+    byName.remove(topic.name());
+    byId.remove(topic.id());
+    deletions++;
+    producers.deleted(topic, ends);
+    verdicts.discardAllOf(topic.id());
+    replicaTasks.deleteTopic(topic.id(), topic.disks());
   }
 
   private static Result<Done> alter(Topic topic, TopicCommand.Alter alter) {
@@ -299,22 +336,19 @@ public final class TopicStateMachine {
       return STALE_COMMAND;
     }
     if (plan.equals(SealPlan.DELETE)) {
-      byName.remove(topic.name());
-      byId.remove(topic.id());
-      deletions++;
-      producers.deleted(topic, finish.ends());
-      verdicts.discardAllOf(topic.id());
-      replicaTasks.deleteTopic(topic.id(), topic.disks());
+      remove(topic, finish.ends());
       return APPLIED;
     }
     finish.tails().forEach(tails::put);
     // Successors start at the highest of the ends, so that each key's positions keep rising.
     long start = finish.lowestStart();
     long notBeforeMillis = 0;
+    Set<Predecessor> predecessors = new LinkedHashSet<>();
     for (int i = 0; i < ending.size(); i++) {
       ActiveRange range = ending.get(i);
       CopySummary summary = finish.ends().get(i);
       recordSealed(topic, range, summary);
+      predecessors.addAll(range.predecessorsAfter(summary.end()));
       // Lost replicas may have shown readers positions beyond a revived segment's end.
       long end = range.reviving() ? range.segment().positionLimit() : summary.end();
       start = Math.max(start, Math.max(range.segment().start(), end));
@@ -331,7 +365,7 @@ public final class TopicStateMachine {
     if (plan.successors().size() != ending.size()) {
       topic.noteLayoutChange(++layoutVersion, plan.successors().size() > ending.size());
     }
-    topic.open(plan, finish.placements(), start, notBeforeMillis);
+    topic.open(plan, finish.placements(), start, notBeforeMillis, predecessors);
     producers.sealed(topic);
     return APPLIED;
   }
@@ -462,6 +496,7 @@ public final class TopicStateMachine {
     TopicStateMachine side = new TopicStateMachine(packing);
     side.layoutVersion = layoutVersion;
     side.deletions = deletions;
+    side.counterFloor = counterFloor;
     producers.copyTo(side.producers, chosen);
     all().stream().filter(topic -> chosen.test(topic.name())).forEach(side::add);
     tails.all().filter(tail -> side.find(tail.segment().topic()) != null).forEach(side.tails::put);
@@ -478,7 +513,7 @@ public final class TopicStateMachine {
   }
 
   public void save(Consumer<TopicSnapshotItem> out) {
-    out.accept(new TopicSnapshotItem.Counters(layoutVersion, deletions));
+    out.accept(new TopicSnapshotItem.Counters(layoutVersion, deletions, counterFloor));
     byName.values().forEach(topic -> topic.save(out));
     producers.save(out);
     replicaTasks.save(out);
@@ -491,6 +526,7 @@ public final class TopicStateMachine {
       case TopicSnapshotItem.Counters counters -> {
         layoutVersion = counters.layoutVersion();
         deletions = counters.deletions();
+        counterFloor = counters.floor();
       }
       case TopicSnapshotItem.TopicHeader topicHeader -> add(new Topic(topicHeader, packing));
       case TopicSnapshotItem.Active active ->

@@ -215,6 +215,10 @@ public final class ClusterAdmin {
     return session.submit(done -> new RootRecoveryCall(session, acceptLoss, done).attempt());
   }
 
+  public VnodeRecoveries vnodeRecoveries() {
+    return new VnodeRecoveries(session);
+  }
+
   public BrokerDrains drains() {
     return new BrokerDrains(session);
   }

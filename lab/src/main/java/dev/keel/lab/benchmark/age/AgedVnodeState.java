@@ -47,7 +47,7 @@ record AgedVnodeState(AgePlan plan, List<DiskId> disks, long nowMillis) {
 
   List<Bytes> snapshot() {
     var state = new VnodeState(PACKING, () -> {});
-    state.topics().restore(new TopicSnapshotItem.Counters(1, 0));
+    state.topics().restore(new TopicSnapshotItem.Counters(1, 0, 0));
     IntStream.range(0, TOPICS)
         .parallel()
         .mapToObj(this::itemsOf)
@@ -75,7 +75,8 @@ record AgedVnodeState(AgePlan plan, List<DiskId> disks, long nowMillis) {
             0,
             List.of()));
     items.add(
-        new TopicSnapshotItem.Active(name, new ActiveRange(active, 1, 0, List.of(), null, false)));
+        new TopicSnapshotItem.Active(
+            name, new ActiveRange(active, 1, 0, List.of(), null, false, List.of())));
     for (int from = 0; from < sealed; from += PACKING.segmentsPerPage()) {
       int end = Math.min(sealed, from + PACKING.segmentsPerPage());
       items.add(new TopicSnapshotItem.SealedPage(name, page(first, from, end)));

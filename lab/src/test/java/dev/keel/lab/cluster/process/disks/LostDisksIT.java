@@ -93,4 +93,36 @@ class LostDisksIT {
     assertThat(cluster.keel("cluster", "recover", "root", "--accept-loss").stderr())
         .contains("has a leader");
   }
+
+  @Test
+  void lostVnodes() {
+    operator.run("topic create arrivals");
+    operator.publish("arrivals", "a1");
+    operator.publish("arrivals", "a2");
+    assertThat(operator.run("consume arrivals --group billing --max 1").lines())
+        .containsExactly("a\ta1");
+    operator.awaitHealth();
+    assertThat(operator.attempt("cluster recover 1 --accept-loss").stderr())
+        .contains("nothing to recover");
+
+    operator.destroy(0, 1);
+    cluster.restart(0);
+    cluster.restart(1);
+    operator.awaitOutput("cluster recover root", "Disks given up");
+    operator.run("cluster recover root --accept-loss");
+    operator.awaitOutput("cluster status", "keel cluster recover vnodes");
+    CommandResult plan =
+        operator.awaitOutput(
+            "cluster recover vnodes", "The last replica of vnode 64 is on broker broker-2");
+    assertThat(plan.status()).isNotZero();
+    assertThat(plan.stderr()).contains("--accept-loss");
+    assertThat(operator.run("cluster recover vnodes --accept-loss").stdout())
+        .contains("Recovered 64 vnodes.");
+
+    operator.awaitHealth();
+    operator.publish("arrivals", "a3");
+    assertThat(operator.read("arrivals", 3)).containsExactly("a1", "a2", "a3");
+    assertThat(operator.run("consume arrivals --group billing --max 2").lines())
+        .containsExactly("a\ta2", "a\ta3");
+  }
 }

@@ -171,7 +171,7 @@ class AccessRightsTest {
             sent -> {
               if (Frame.CODEC.decode(sent.frame())
                   instanceof Frame.Call(long id, DataRequest.Open open)) {
-                probed.add(open.topic());
+                probed.add(open.descriptor().topic());
               }
             });
 

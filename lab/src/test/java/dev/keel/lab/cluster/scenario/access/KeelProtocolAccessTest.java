@@ -231,6 +231,7 @@ class KeelProtocolAccessTest {
         row(new Request.InspectRoot(), Permission.cluster(DESCRIBE)),
         row(new Request.RecoverRoot(false), Permission.cluster(ADMIN)),
         row(new Request.SplitVnode(vnode, 0), Permission.cluster(ADMIN)),
+        row(new Request.RecoverVnode(vnode, null), Permission.cluster(ADMIN)),
         row(new VnodeRequest.ListTopics(vnode, Long.MIN_VALUE)),
         row(new VnodeRequest.ListGroups(vnode, Long.MIN_VALUE)),
         row(new VnodeRequest.SearchTopics(vnode, Long.MIN_VALUE, query)),

@@ -20,6 +20,7 @@ import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.topic.SegmentDescriptor;
 import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest.Fence;
@@ -67,7 +68,9 @@ class FencingRulesTest {
 
   @Test
   void aWriterThatHasReportedAnEndNeverOpensEvenIfItHadNotBegun() {
-    var open = new Open(ARRIVALS, TopicSettings.DEFAULT, segment, 0);
+    var open =
+        new Open(
+            new SegmentDescriptor(ARRIVALS, TopicSettings.DEFAULT, 0, 1, segment, List.of()), 0);
 
     assertThat(cluster.await(peer.send(writer, new Stop(segment)))).isEqualTo(CopySummary.EMPTY);
 

@@ -1,0 +1,128 @@
+package dev.keel.broker.topic.recovery;
+
+import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.placement.SegmentPlacer;
+import dev.keel.broker.topic.state.RecoveryStep;
+import dev.keel.broker.topic.state.ReplicaTaskQueues;
+import dev.keel.broker.topic.state.Topic;
+import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.TopicName;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+
+/**
+ * One attempt to rebuild all the topics of a vnode's arc, one name at a time.
+ *
+ * <ol>
+ *   <li>Ask every serving broker which topics it has copies of.
+ *   <li>Have them all fence and list the copies of each topic that has had the name.
+ *   <li>Drop the topics that had been deleted, and rebuild the latest.
+ * </ol>
+ */
+public final class ArcRebuild {
+  private final TopicContext context;
+  private final ClusterSweep sweep;
+  private final SegmentPlacer placer;
+  private final NavigableMap<TopicName, Set<TopicId>> remaining = new TreeMap<>();
+
+  public ArcRebuild(TopicContext context, long lastHash, BooleanSupplier resigned) {
+    this.context = context;
+    this.sweep = new ClusterSweep(context, lastHash, resigned);
+    this.placer = new SegmentPlacer(context);
+  }
+
+  public void run(Callback<Done> done) {
+    sweep.listTopics(
+        done.delegateFailure(
+            names -> {
+              context.topics().all().forEach(topic -> note(topic.id(), topic.name()));
+              names.forEach(this::note);
+              rebuildNext(done);
+            }));
+  }
+
+  private void note(TopicId id, TopicName name) {
+    remaining.computeIfAbsent(name, unused -> new TreeSet<>()).add(id);
+  }
+
+  private void rebuildNext(Callback<Done> done) {
+    Map.Entry<TopicName, Set<TopicId>> next = remaining.pollFirstEntry();
+    if (sweep.isOutdated()) {
+      done.refuse(ErrorCode.UNAVAILABLE, "A broker has joined or returned, and may have copies.");
+    } else if (next == null) {
+      done.ok(Done.DONE);
+    } else {
+      Callback<Done> rebuilt = done.delegateFailure(one -> rebuildNext(done));
+      Gather.all(
+          List.copyOf(next.getValue()),
+          sweep::fence,
+          done.<List<TopicCopies>>delegateFailure(
+              namesakes -> rebuild(next.getKey(), namesakes, rebuilt)));
+    }
+  }
+
+  private void rebuild(TopicName name, List<TopicCopies> namesakes, Callback<Done> done) {
+    TopicCopies latest =
+        namesakes.stream()
+            .filter(
+                copies ->
+                    !wasDeleted(copies)
+                        && (knownOf(copies).isPresent() || !copies.holders().isEmpty()))
+            .max(Comparator.comparingLong(TopicCopies::layoutVersion))
+            .orElse(null);
+    List<RecoveryStep> drops =
+        namesakes.stream()
+            .filter(
+                copies ->
+                    wasDeleted(copies) || (knownOf(copies).isPresent() && !copies.equals(latest)))
+            .<RecoveryStep>map(copies -> new RecoveryStep.Drop(copies.topic(), copies.holders()))
+            .toList();
+    Gather.all(
+        drops,
+        this::propose,
+        done.<List<Done>>delegateFailure(
+            dropped -> {
+              if (latest == null) {
+                done.ok(Done.DONE);
+              } else {
+                propose(
+                    new RecoveryStep.Declare(
+                        latest.topic(), name, latest.settings(knownOf(latest))),
+                    done.delegateFailure(
+                        declared ->
+                            new TopicRebuild(context, placer, knownOf(latest).orElseThrow(), latest)
+                                .run(done)));
+              }
+            }));
+  }
+
+  /** A deletion's last entry follows a committed first, so the survivor's word of one holds too. */
+  private boolean wasDeleted(TopicCopies copies) {
+    ReplicaTaskQueues tasks = context.topics().replicaTasks();
+    var everything = new SegmentId(copies.topic(), Long.MAX_VALUE);
+    return copies.wasTopicDeleted()
+        || tasks.replicasWithTasks().stream()
+            .anyMatch(replica -> tasks.hasPendingTask(replica, everything));
+  }
+
+  private Optional<Topic> knownOf(TopicCopies copies) {
+    return Optional.ofNullable(context.topics().find(copies.topic()));
+  }
+
+  private void propose(RecoveryStep step, Callback<Done> done) {
+    context.leadership().propose(new TopicCommand.Recover(step), done);
+  }
+}

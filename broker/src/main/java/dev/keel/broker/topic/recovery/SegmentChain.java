@@ -1,0 +1,272 @@
+package dev.keel.broker.topic.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.broker.topic.state.Gap;
+import dev.keel.broker.topic.state.PossibleTail;
+import dev.keel.broker.topic.state.RecoveryStep.Finding;
+import dev.keel.broker.topic.state.SealedSegment;
+import dev.keel.broker.topic.state.Topic;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.segment.Predecessor;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.segment.SegmentId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reconciles what a survivor knows of a topic with the topic's copies. It is pure.
+ *
+ * <p>The survivor may lack committed entries, and its last ones may never have been committed. A
+ * descriptor holds only what was committed, so it prevails. A segment ends:
+ *
+ * <ul>
+ *   <li>where a later one says that it does. If no copy reaches so far, the rest is a gap;
+ *   <li>at its start, if a later one passes over it;
+ *   <li>where two copies agree, if its successor has no copy left, since a tail that only one has
+ *       may lie on positions that the successor used;
+ *   <li>at its longest copy, if nothing follows it. That has every acknowledged record that
+ *       survives.
+ * </ul>
+ *
+ * <p>What a copy has beyond that end is kept as a possible tail.
+ */
+final class SegmentChain {
+  /** What a later segment says of one, and a time that is no earlier than its records. */
+  private record Named(Predecessor segment, long notAfterMillis) {}
+
+  private final Topic topic;
+  private final TopicCopies copies;
+  private final Map<Long, SealedSegment> known = new HashMap<>();
+  private final Map<Long, Named> named = new HashMap<>();
+
+  /** The keys of every segment that anything mentions, by number. */
+  private final NavigableMap<Long, KeyRange> keys = new TreeMap<>();
+
+  private final List<List<Finding>> findings = new ArrayList<>();
+  private final NavigableMap<Long, Predecessor> last = new TreeMap<>();
+  private KeySet withRecords = KeySet.NONE;
+
+  SegmentChain(Topic topic, TopicCopies copies, long nowMillis) {
+    this.topic = topic;
+    this.copies = copies;
+    for (SealedSegment sealed : topic.sealedSegments().oldest(Integer.MAX_VALUE)) {
+      known.put(sealed.id().number(), sealed);
+      keys.put(sealed.id().number(), sealed.segment().keys());
+    }
+    copies
+        .segments()
+        .forEach(
+            (number, segment) -> {
+              keys.put(number, segment.segment().keys());
+              long notAfter =
+                  segment.endOn(1) > segment.segment().start()
+                      ? segment.lastTimestampMillis()
+                      : nowMillis;
+              for (Predecessor before : segment.descriptor().predecessors()) {
+                named.put(before.number(), new Named(before, notAfter));
+                keys.put(before.number(), before.keys());
+              }
+            });
+    topic
+        .ranges()
+        .forEach(
+            range -> range.predecessors().forEach(before -> last.put(before.number(), before)));
+    Set<Long> followed = followedByKnown();
+    keys.keySet().forEach(number -> findings.add(examine(number, followed.contains(number))));
+    findings.removeIf(List::isEmpty);
+  }
+
+  /** Those of each segment, in order. One segment's must be applied together. */
+  List<List<Finding>> findings() {
+    return findings;
+  }
+
+  /** What the next segments follow. */
+  List<Predecessor> predecessors() {
+    return List.copyOf(last.values());
+  }
+
+  /** The highest position that anything mentions. */
+  long highestPosition() {
+    return Stream.concat(
+            topic.ranges().stream().map(range -> range.segment().start()),
+            copies.segments().values().stream().map(segment -> segment.endOn(1)))
+        .reduce(0L, Math::max);
+  }
+
+  /** A segment that a known one follows had been committed as the survivor has it. */
+  private Set<Long> followedByKnown() {
+    Set<Long> followed = new HashSet<>();
+    KeySet later = KeySet.NONE;
+    for (Map.Entry<Long, KeyRange> each : keys.descendingMap().entrySet()) {
+      if (overlap(later, each.getValue())) {
+        followed.add(each.getKey());
+      }
+      later = known.containsKey(each.getKey()) ? later.plus(KeySet.of(each.getValue())) : later;
+    }
+    return followed;
+  }
+
+  private List<Finding> examine(long number, boolean followed) {
+    SegmentCopies found = copies.segments().get(number);
+    SealedSegment sealed = known.get(number);
+    Named word = named.get(number);
+    boolean settled = followed || topic.gaps().of(idOf(number)) != null;
+    Predecessor extent =
+        word != null
+            ? word.segment()
+            : sealed != null ? extentOf(sealed.segment(), sealed.end()) : null;
+    if (sealed == null
+        && (settled
+            || isBelowFloor(
+                extent != null ? extent : extentOf(requireNonNull(found).segment(), 0)))) {
+      return List.of();
+    } else if (extent == null && copies.wasDeleted(number)) {
+      return List.of();
+    } else if (extent != null
+        && copies.wasDeleted(number)
+        && !overlap(withRecords, extent.keys())) {
+      follow(extent);
+      return List.of(new Finding.Expired(extent));
+    } else if (sealed != null && (settled || found == null)) {
+      return relocate(sealed, found);
+    } else if (found == null) {
+      return missing(requireNonNull(word), requireNonNull(word).segment().start());
+    }
+    return seal(found, sealed, word);
+  }
+
+  private List<Finding> seal(
+      SegmentCopies found, @Nullable SealedSegment sealed, @Nullable Named word) {
+    Segment segment = found.segment();
+    long agreed = word != null ? word.segment().end() : endOfUnnamed(found, sealed);
+    long end = Math.min(agreed, found.endOn(1));
+    List<Finding> result = new ArrayList<>();
+    last.remove(segment.id().number());
+    if (sealed != null && agreed == sealed.end()) {
+      result.addAll(relocate(sealed, found));
+      result.addAll(tails(segment.id(), agreed, found.reachingBeyond(agreed)));
+      return result;
+    } else if (end > segment.start()) {
+      result.add(found.sealedAt(end));
+      keep(extentOf(segment, end));
+    } else if (sealed != null) {
+      result.add(new Finding.Empty(segment.id()));
+    }
+    result.addAll(tails(segment.id(), end, found.reachingBeyond(end)));
+    if (end < agreed) {
+      Named whole =
+          word != null
+              ? word
+              : new Named(extentOf(segment, agreed), requireNonNull(sealed).lastTimestampMillis());
+      result.addAll(missing(whole, end));
+    } else if (word == null) {
+      result.addAll(tails(segment.id(), end, copies.absent()));
+    }
+    return result;
+  }
+
+  private long endOfUnnamed(SegmentCopies found, @Nullable SealedSegment sealed) {
+    Segment segment = found.segment();
+    SegmentCopies next =
+        copies.segments().tailMap(segment.id().number(), false).values().stream()
+            .filter(later -> later.segment().keys().overlaps(segment.keys()))
+            .findFirst()
+            .orElse(null);
+    long onTwo = sealed == null ? found.endOn(2) : Math.max(found.endOn(2), sealed.end());
+    if (next == null) {
+      return sealed == null ? found.endOn(1) : onTwo;
+    }
+    return next.descriptor().predecessors().stream()
+        .filter(
+            between ->
+                between.number() > segment.id().number() && between.keys().overlaps(segment.keys()))
+        .map(between -> Math.min(onTwo, between.start()))
+        .min(Long::compare)
+        .orElse(segment.start());
+  }
+
+  /** With no whole copy but a replica that is lost, it is left for an operator to revive. */
+  private List<Finding> relocate(SealedSegment sealed, @Nullable SegmentCopies found) {
+    Gap gap = topic.gaps().of(sealed.id());
+    keep(extentOf(sealed.segment(), gap == null ? sealed.end() : gap.to()));
+    List<DiskId> whole = found == null ? List.of() : found.intactUpTo(sealed.end());
+    List<DiskId> holders = found == null ? List.of() : found.reachingBeyond(0);
+    List<DiskId> unlisted =
+        holders.stream()
+            .filter(
+                disk ->
+                    !sealed.replicas().contains(disk) && (whole.isEmpty() || whole.contains(disk)))
+            .toList();
+    List<DiskId> lacking =
+        sealed.replicas().stream()
+            .filter(disk -> copies.wasAsked(disk) && !whole.contains(disk))
+            .toList();
+    List<Finding> result = new ArrayList<>();
+    if (!unlisted.isEmpty() || !lacking.isEmpty()) {
+      result.add(new Finding.Moved(sealed.id(), unlisted, lacking));
+    }
+    // Copies that are damaged in different places may still repair each other.
+    boolean mayBeRepaired = found != null && !found.reachingBeyond(sealed.end() - 1).isEmpty();
+    if (!mayBeRepaired && sealed.replicas().stream().allMatch(copies::wasAsked)) {
+      result.add(new Finding.Cut(sealed.id(), found == null ? 0 : found.endOn(1)));
+    }
+    return result;
+  }
+
+  private List<Finding> missing(Named word, long from) {
+    Predecessor segment = word.segment();
+    SegmentId id = idOf(segment.number());
+    follow(segment);
+    List<Finding> result = new ArrayList<>(tails(id, from, copies.absent()));
+    result.add(
+        new Finding.Missing(
+            new Gap(id, segment.keys(), from, segment.end(), word.notAfterMillis())));
+    return result;
+  }
+
+  private static List<Finding> tails(SegmentId segment, long from, List<DiskId> holders) {
+    return holders.stream()
+        .<Finding>map(disk -> new Finding.Tail(new PossibleTail(segment, disk, from, List.of())))
+        .toList();
+  }
+
+  private void keep(Predecessor segment) {
+    withRecords = withRecords.plus(KeySet.of(segment.keys()));
+    follow(segment);
+  }
+
+  private void follow(Predecessor segment) {
+    last.headMap(segment.number())
+        .values()
+        .removeIf(earlier -> segment.keys().contains(earlier.keys()));
+    last.put(segment.number(), segment);
+  }
+
+  private boolean isBelowFloor(Predecessor segment) {
+    return KeySet.of(segment.keys()).select(topic.floor()).highest() > segment.start();
+  }
+
+  private SegmentId idOf(long number) {
+    return new SegmentId(topic.id(), number);
+  }
+
+  private static Predecessor extentOf(Segment segment, long end) {
+    return new Predecessor(segment.id().number(), segment.keys(), segment.start(), end);
+  }
+
+  private static boolean overlap(KeySet keys, KeyRange range) {
+    return !KeySet.of(range).select(keys.membership()).isEmpty();
+  }
+}

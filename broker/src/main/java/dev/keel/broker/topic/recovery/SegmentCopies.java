@@ -1,0 +1,103 @@
+package dev.keel.broker.topic.recovery;
+
+import dev.keel.broker.topic.state.RecoveryStep;
+import dev.keel.broker.topic.state.SealedSegment;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.ZoneRule;
+import dev.keel.protocol.segment.CopySummary;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.SegmentDescriptor;
+import dev.keel.protocol.wire.DataRequest.FenceTopic;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The fenced copies of one segment. They are prefixes of one sequence. */
+final class SegmentCopies {
+  private record Copy(DiskId holder, CopySummary intact, long held) {}
+
+  /** The longest first. */
+  private final List<Copy> copies = new ArrayList<>(3);
+
+  private SegmentDescriptor descriptor;
+
+  SegmentCopies(SegmentDescriptor descriptor) {
+    this.descriptor = descriptor;
+  }
+
+  void add(DiskId holder, FenceTopic.Copy copy) {
+    if (copy.descriptor().settingsVersion() > descriptor.settingsVersion()) {
+      descriptor = copy.descriptor();
+    }
+    if (copy.held() > 0) {
+      copies.add(new Copy(holder, copy.intact(), copy.held()));
+      copies.sort(
+          Comparator.comparingLong((Copy each) -> -each.intact().end())
+              .thenComparingLong(each -> each.holder().value()));
+    }
+  }
+
+  SegmentDescriptor descriptor() {
+    return descriptor;
+  }
+
+  Segment segment() {
+    return descriptor.segment();
+  }
+
+  boolean hasRecords() {
+    return !copies.isEmpty();
+  }
+
+  /** The position up to which so many copies are intact. */
+  long endOn(int count) {
+    return Math.max(
+        segment().start(), copies.size() < count ? 0 : copies.get(count - 1).intact().end());
+  }
+
+  long lastTimestampMillis() {
+    return copies.isEmpty() ? 0 : copies.getFirst().intact().lastTimestampMillis();
+  }
+
+  List<DiskId> intactUpTo(long end) {
+    return holders(copy -> copy.intact().end() >= end);
+  }
+
+  List<DiskId> reachingBeyond(long end) {
+    return holders(copy -> copy.held() > end);
+  }
+
+  /** Some copy must be intact up to {@code end}. The producers are left empty if none has them. */
+  RecoveryStep.Finding.Sealed sealedAt(long end) {
+    List<DiskId> holders = holders(copy -> true);
+    List<DiskId> replicas =
+        intactUpTo(end).size() >= ZoneRule.REPLICAS
+            ? holders
+            : Stream.concat(segment().placement().replicas().stream(), holders.stream())
+                .distinct()
+                .toList();
+    // A copy forgets its producers once it is marked complete.
+    List<DiskId> complete =
+        holders(copy -> copy.intact().end() >= end && copy.intact().lastSequences().isEmpty());
+    CopySummary nearest =
+        copies.stream()
+            .map(Copy::intact)
+            .filter(copy -> copy.end() >= end)
+            .min(
+                Comparator.comparingLong(CopySummary::end)
+                    .thenComparing(copy -> copy.lastSequences().isEmpty()))
+            .orElseThrow();
+    return new RecoveryStep.Finding.Sealed(
+        SealedSegment.undated(
+            segment(), end, nearest.bytes(), nearest.lastTimestampMillis(), replicas),
+        replicas.stream().filter(disk -> !complete.contains(disk)).toList(),
+        nearest.end() == end ? nearest.lastSequences() : Map.of());
+  }
+
+  private List<DiskId> holders(Predicate<Copy> test) {
+    return copies.stream().filter(test).map(Copy::holder).toList();
+  }
+}

@@ -1,0 +1,157 @@
+package dev.keel.broker.topic.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.placement.SegmentPlacer;
+import dev.keel.broker.topic.seal.RestoreGap;
+import dev.keel.broker.topic.state.ActiveRange;
+import dev.keel.broker.topic.state.RecoveryStep;
+import dev.keel.broker.topic.state.RecoveryStep.Finding;
+import dev.keel.broker.topic.state.SealedSegment;
+import dev.keel.broker.topic.state.Topic;
+import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.common.Done;
+import dev.keel.common.TopicSettings;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.wire.DataRequest.ReadCopy;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Commits what a {@link SegmentChain} finds of one topic, and gives the topic new active segments.
+ */
+final class TopicRebuild {
+  private static final int READ_BYTES = 512 << 10;
+  private static final int MAX_SEQUENCES_PER_COMMAND = 50_000;
+
+  private final TopicContext context;
+  private final SegmentPlacer placer;
+  private final Topic topic;
+  private final TopicCopies copies;
+  private final SegmentChain chain;
+  private final Deque<List<Finding>> remaining;
+
+  TopicRebuild(TopicContext context, SegmentPlacer placer, Topic topic, TopicCopies copies) {
+    this.context = context;
+    this.placer = placer;
+    this.topic = topic;
+    this.copies = copies;
+    this.chain = new SegmentChain(topic, copies, context.loop().wallMillis());
+    this.remaining = new ArrayDeque<>(chain.findings());
+  }
+
+  /** One command at a time, so that what has been applied is always a prefix. */
+  void run(Callback<Done> done) {
+    List<Finding> batch = new ArrayList<>();
+    int sequences = 0;
+    while (!remaining.isEmpty()
+        && batch.size() < TopicCommand.MAX_SEGMENTS
+        && sequences < MAX_SEQUENCES_PER_COMMAND) {
+      List<Finding> next = remaining.getFirst();
+      if (next.getFirst() instanceof Finding.Sealed sealed) {
+        if (sealed.lastSequences().isEmpty() && topic.producers().hasNames()) {
+          if (batch.isEmpty()) {
+            scan(sealed, sealed.segment().segment().start(), new LinkedHashMap<>(), done);
+            return;
+          }
+          break;
+        }
+        sequences += sealed.lastSequences().size();
+      }
+      batch.addAll(next);
+      remaining.removeFirst();
+    }
+    if (batch.isEmpty()) {
+      propose(reopening(), done);
+    } else {
+      propose(
+          new RecoveryStep.Adopt(topic.id(), batch), done.delegateFailure(adopted -> run(done)));
+    }
+  }
+
+  /** A complete copy has forgotten its producers, but a name's resend must not be stored twice. */
+  private void scan(
+      Finding.Sealed sealed, long from, Map<ProducerId, Long> sequences, Callback<Done> done) {
+    SealedSegment segment = sealed.segment();
+    if (from >= segment.end()) {
+      List<Finding> findings = new ArrayList<>(remaining.removeFirst());
+      findings.set(0, new Finding.Sealed(segment, sealed.unfinished(), sequences));
+      remaining.addFirst(findings);
+      run(done);
+      return;
+    }
+    var read = new ReadCopy(segment.id(), from, segment.end(), READ_BYTES, true);
+    Gather.<DiskId, ReadCopy.Batches>first(
+        requireNonNull(copies.segments().get(segment.id().number())).intactUpTo(segment.end()),
+        (holder, answered) -> context.replicas().call(holder, read, answered),
+        done.delegateFailure(
+            chunk -> {
+              chunk
+                  .batches()
+                  .forEach(batch -> sequences.put(batch.producer(), batch.lastSequence()));
+              scan(sealed, chunk.batches().getLast().end(), sequences, done);
+            }));
+  }
+
+  private RecoveryStep reopening() {
+    List<KeyRange> ranges = latestRanges();
+    long notBeforeMillis =
+        Stream.concat(
+                topic.ranges().stream().map(ActiveRange::notBeforeMillis),
+                copies.segments().values().stream().map(SegmentCopies::lastTimestampMillis))
+            .reduce(0L, Math::max);
+    return new RecoveryStep.Reopen(
+        topic.id(),
+        ranges,
+        placer.place(ranges.size(), List.of(), List.of()),
+        firstUnusedPosition(),
+        notBeforeMillis,
+        chain.predecessors());
+  }
+
+  /** A segment of which no copy survives may have followed the last one seen, even after a jump. */
+  private long firstUnusedPosition() {
+    long highest = chain.highestPosition();
+    return highest + RestoreGap.longestAfter(highest) + 4 * Segment.MAX_RECORDS;
+  }
+
+  /** Any ranges would be right. These are the last that were seen, which suited the load. */
+  private List<KeyRange> latestRanges() {
+    NavigableMap<Long, KeyRange> byNumber = new TreeMap<>();
+    topic.ranges().forEach(range -> byNumber.put(range.id().number(), range.keys()));
+    copies.segments().forEach((number, found) -> byNumber.put(number, found.segment().keys()));
+    NavigableMap<Long, KeyRange> ranges = new TreeMap<>();
+    KeyRange.cut(topic.settings().minRanges()).forEach(keys -> ranges.put(keys.from(), keys));
+    for (KeyRange keys : byNumber.values()) {
+      while (rangeAt(ranges, keys).width() > keys.width()) {
+        rangeAt(ranges, keys).halves().forEach(half -> ranges.put(half.from(), half));
+      }
+      ranges.subMap(keys.from(), keys.to()).clear();
+      ranges.put(keys.from(), keys);
+    }
+    return ranges.size() <= TopicSettings.MAX_RANGES
+        ? List.copyOf(ranges.values())
+        : KeyRange.cut(TopicSettings.MAX_RANGES);
+  }
+
+  private static KeyRange rangeAt(NavigableMap<Long, KeyRange> ranges, KeyRange keys) {
+    return requireNonNull(ranges.floorEntry(keys.from())).getValue();
+  }
+
+  private void propose(RecoveryStep step, Callback<Done> done) {
+    context.leadership().propose(new TopicCommand.Recover(step), done);
+  }
+}

@@ -1,0 +1,176 @@
+package dev.keel.broker.topic.recovery;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.keel.broker.limits.MetadataSettings;
+import dev.keel.broker.topic.state.PossibleTail;
+import dev.keel.broker.topic.state.RecoveryStep;
+import dev.keel.broker.topic.state.RecoveryStep.Finding;
+import dev.keel.broker.topic.state.SealPlan;
+import dev.keel.broker.topic.state.SealedSegment;
+import dev.keel.broker.topic.state.Topic;
+import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.broker.topic.state.TopicStateMachine;
+import dev.keel.common.TopicSettings;
+import dev.keel.protocol.cluster.Boot;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.CopySummary;
+import dev.keel.protocol.segment.Placement;
+import dev.keel.protocol.segment.Predecessor;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.SegmentDescriptor;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.DataRequest;
+import dev.keel.protocol.wire.DataRequest.FenceTopic;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.assertj.core.groups.Tuple;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Where segments end when the copies differ from each other, or from the survivor. */
+class SegmentChainTest {
+  private static final TopicName NAME = new TopicName("arrivals");
+  private static final TopicId ID = new TopicId(7);
+  private static final List<DiskId> DISKS = List.of(new DiskId(1), new DiskId(2), new DiskId(3));
+  private static final Placement PLACEMENT =
+      new Placement(DISKS.getFirst(), new Boot(1), DISKS.subList(1, 3));
+
+  private final TopicStateMachine topics = new TopicStateMachine(MetadataSettings.DEFAULT);
+  private final TopicCopies copies = new TopicCopies(ID, Set.copyOf(DISKS), List.of());
+
+  SegmentChainTest() {
+    apply(new TopicCommand.Create(NAME, ID, TopicSettings.DEFAULT, List.of(PLACEMENT), 0));
+  }
+
+  @Test
+  void aFailedWritersTailIsLeftOutEvenIfItsSuccessorJumpedAhead() {
+    found(1, 0, null, 15, 10, 10);
+    found(2, 1000, before(1, 0, 10), 1003, 1002);
+
+    assertRebuiltAs(tuple(1L, 10L), tuple(2L, 1003L));
+    assertThat(topics.tails().all())
+        .filteredOn(tail -> tail.segment().number() == 1)
+        .extracting(PossibleTail::from)
+        .containsExactly(10L);
+  }
+
+  @Test
+  void aSegmentThatItsSuccessorPassesOverWasSealedEmpty() {
+    found(1, 0, null, 5);
+    found(2, 0, null, 3, 3);
+
+    assertRebuiltAs(tuple(2L, 3L));
+  }
+
+  @Test
+  void aTailDoesNotFillThePositionsOfAMissingSegment() {
+    found(1, 0, null, 15, 10, 10);
+    found(3, 12, before(2, 10, 12), 20, 20);
+
+    assertRebuiltAs(tuple(1L, 10L), tuple(3L, 20L));
+    assertThat(topic().locations(StepFunction.flat(10))).isInstanceOf(Result.Failed.class);
+  }
+
+  @Test
+  void whatNoCopyReachesIsAGap() {
+    found(1, 0, null, 4);
+    found(2, 10, before(1, 0, 10), 11, 11);
+
+    assertRebuiltAs(tuple(1L, 4L), tuple(2L, 11L));
+    assertThat(topic().locations(StepFunction.flat(3))).isInstanceOf(Result.Ok.class);
+    assertThat(topic().locations(StepFunction.flat(4))).isInstanceOf(Result.Failed.class);
+  }
+
+  @ParameterizedTest(name = "at {0}")
+  @ValueSource(longs = {0, 8, 12})
+  void aSealThatOnlyTheSurvivorHadYieldsToTheCommittedOne(long survivorsEnd) {
+    sealAt(survivorsEnd);
+    found(1, 0, null, 12, 10, 10);
+    found(2, 10, before(1, 0, 10), 11, 11);
+
+    assertRebuiltAs(tuple(1L, 10L), tuple(2L, 11L));
+    assertThat(DISKS)
+        .allSatisfy(
+            disk ->
+                assertThat(topics.replicaTasks().tasksOf(disk))
+                    .noneMatch(DataRequest.DeleteCopy.class::isInstance));
+  }
+
+  @Test
+  void soDoesOneWhoseSuccessorHasNoRecords() {
+    sealAt(8);
+    found(1, 0, null, 10, 10, 8);
+
+    assertRebuiltAs(tuple(1L, 10L));
+  }
+
+  @Test
+  void aKnownSegmentThatNoReplicaHasIsAGap() {
+    sealAt(8);
+    found(2, 8, before(1, 0, 8), 11, 11);
+
+    assertRebuiltAs(tuple(2L, 11L));
+    assertThat(topic().locations(StepFunction.ZERO)).isInstanceOf(Result.Failed.class);
+  }
+
+  /** Twice, as after a failover. Each is a segment's number and end. */
+  private void assertRebuiltAs(Tuple... segments) {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      apply(new TopicCommand.Recover(new RecoveryStep.Declare(ID, NAME, TopicSettings.DEFAULT)));
+      for (List<Finding> findings : new SegmentChain(topic(), copies, 0).findings()) {
+        apply(new TopicCommand.Recover(new RecoveryStep.Adopt(ID, findings)));
+      }
+      assertThat(topic().sealedSegments().oldest(9))
+          .extracting(each -> each.id().number(), SealedSegment::end)
+          .containsExactly(segments);
+    }
+  }
+
+  private void sealAt(long end) {
+    List<SegmentId> first = List.of(new SegmentId(ID, 1));
+    SealPlan roll = SealPlan.roll(KeyRange.ALL);
+    apply(new TopicCommand.BeginSeal(NAME, first, roll));
+    apply(
+        new TopicCommand.FinishSeal(
+            NAME, first, List.of(summary(end)), roll, List.of(PLACEMENT), List.of(), 0));
+  }
+
+  private void found(long number, long start, @Nullable Predecessor before, long... ends) {
+    var segment = new Segment(new SegmentId(ID, number), KeyRange.ALL, start, PLACEMENT);
+    var descriptor =
+        new SegmentDescriptor(
+            NAME, TopicSettings.DEFAULT, 0, 1, segment, Stream.ofNullable(before).toList());
+    for (int i = 0; i < ends.length; i++) {
+      var copy = new FenceTopic.Copy(descriptor, summary(ends[i]), ends[i]);
+      copies.add(DISKS.get(i), new FenceTopic.Copies(List.of(copy), List.of(), 0, null));
+    }
+  }
+
+  private static Predecessor before(long number, long start, long end) {
+    return new Predecessor(number, KeyRange.ALL, start, end);
+  }
+
+  private static CopySummary summary(long end) {
+    return new CopySummary(end, end, 0, Map.of());
+  }
+
+  private Topic topic() {
+    return requireNonNull(topics.find(ID));
+  }
+
+  private void apply(TopicCommand command) {
+    assertThat(topics.apply(command)).isInstanceOf(Result.Ok.class);
+  }
+}

@@ -1,0 +1,259 @@
+package dev.keel.lab.cluster.scenario.recovery;
+
+import static dev.keel.lab.cluster.scenario.recovery.DoomedVnode.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.client.GroupConsumer;
+import dev.keel.client.Reader;
+import dev.keel.client.Start;
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.TopicSettings;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.cluster.VnodeRecoveryPlan;
+import dev.keel.protocol.group.FencingToken;
+import dev.keel.protocol.group.GroupDescription;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.topic.OrphanedTail;
+import dev.keel.protocol.topic.SegmentDescriptor;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.protocol.wire.DataRequest;
+import dev.keel.protocol.wire.Frame;
+import dev.keel.protocol.wire.GroupRequest;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a vnode's recovery refuses, and what it does about what is gone or comes back. */
+class RecoveryLossesTest {
+  private static final Duration WAIT = Duration.ofSeconds(10);
+
+  private final DoomedVnode vnode = new DoomedVnode(2);
+  private final SimCluster cluster = vnode.cluster;
+
+  @BeforeEach
+  void publishOne() {
+    cluster.createTopic(TOPIC);
+    vnode.publish(TOPIC, "a1");
+  }
+
+  @Test
+  void itIsRefusedUntilTwoReplicasAreLost() {
+    vnode.doomed.forEach(broker -> broker.machine().cutPower());
+    assertThat(cluster.awaitFailure(vnode.recoveries().plan(vnode.id)).message())
+        .contains("not just down");
+
+    vnode.awaitLost(vnode.doomed);
+    VnodeRecoveryPlan plan = cluster.await(vnode.recoveries().plan(vnode.id));
+    assertThat(plan.survivor()).isEqualTo(vnode.survivor.id());
+
+    vnode.doomed.getFirst().start();
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.awaitFailure(vnode.recoveries().carryOut(plan)).message())
+        .contains("nothing to recover");
+  }
+
+  @Test
+  void aRepeatedOrderRecoversNothingAgain() {
+    vnode.loseMajority();
+    VnodeRecoveryPlan plan = cluster.await(vnode.recoveries().plan(vnode.id));
+    cluster.await(vnode.recoveries().carryOut(plan));
+    SegmentId active = cluster.describe(TOPIC).ranges().getFirst().id();
+
+    cluster.await(vnode.recoveries().carryOut(plan));
+
+    assertThat(cluster.describe(TOPIC).ranges().getFirst().id()).isEqualTo(active);
+  }
+
+  @Test
+  void withAllThreeLostTheTopicsAreRebuiltAndTheGroupsBeginAgain() {
+    String topic = topicApartFromItsVnode();
+    String group = vnode.inside("billing");
+    vnode.publish(topic, "a1");
+    GroupConsumer old = join(group, topic);
+    cluster.await(old.commit(cluster.await(old.poll(1, WAIT)).cursor()));
+    cluster.await(old.leave());
+    FencingToken before = tokenOf(group);
+
+    vnode.loseAll();
+    assertThat(cluster.await(vnode.recoveries().plan(vnode.id)).survivor()).isNull();
+    vnode.recover();
+
+    assertThat(SimCluster.valuesOf(cluster.await(join(group, topic).poll(9, WAIT)).records()))
+        .containsExactly("a1");
+    assertThat(tokenOf(group).term().value()).isGreaterThan(before.term().value());
+    assertThat(tokenOf(group).generation().value()).isGreaterThan(before.generation().value());
+  }
+
+  @Test
+  void aReaderIsToldOfASegmentWithNoCopyLeftWhichReturnsAsOrphanedRecords() {
+    vnode.leaveSurvivorBehind();
+    List<SimBroker> holders =
+        vnode.rollUntil(
+            TOPIC,
+            replicas -> replicas.containsAll(vnode.doomed) && !replicas.contains(vnode.survivor));
+    vnode.publish(TOPIC, "a2");
+    vnode.rollUntil(TOPIC, replicas -> !holders.containsAll(replicas));
+    vnode.publish(TOPIC, "a3");
+
+    vnode.lose(holders);
+    vnode.recover();
+
+    Reader reader = cluster.await(cluster.client().read(TOPIC, Start.EARLIEST));
+    assertThat(SimCluster.valuesOf(cluster.await(reader.poll(9, WAIT)).records()))
+        .containsExactly("a1");
+    assertThat(cluster.awaitFailure(reader.poll(9, WAIT)).code())
+        .isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    cluster.await(reader.skipExpired());
+    assertThat(SimCluster.valuesOf(cluster.await(reader.poll(9, WAIT)).records()))
+        .containsExactly("a3");
+
+    holders.forEach(SimBroker::start);
+    cluster.runFor(Duration.ofMinutes(1));
+    OrphanedTail tail = vnode.awaitRepair().orphanedTails().getFirst();
+    assertThat(SimCluster.valuesOf(cluster.await(cluster.admin().readOrphans(tail, tail.from()))))
+        .containsExactly("a2");
+  }
+
+  @ParameterizedTest(name = "of a known topic: {0}")
+  @ValueSource(booleans = {true, false})
+  void aCopyThatTheRecoveryNeverHeardOfIsKept(boolean known) {
+    vnode.leaveSurvivorBehind();
+    String topic = known ? TOPIC : cluster.createTopic(vnode.inside("new")).name().value();
+    List<SimBroker> holders =
+        vnode.rollUntil(
+            topic,
+            replicas -> replicas.containsAll(vnode.doomed) && !replicas.contains(vnode.survivor));
+    vnode.publish(topic, "a2");
+    Segment unheard = cluster.describe(topic).ranges().getFirst();
+    RawClient raw = RawClient.posingAsBroker(cluster);
+    vnode.lose(holders);
+    vnode.recover();
+
+    holders.forEach(SimBroker::start);
+    cluster.runFor(Duration.ofMinutes(1));
+
+    assertThat(holders)
+        .allSatisfy(
+            holder ->
+                assertThat(
+                        cluster
+                            .await(raw.send(holder, new DataRequest.GetCopyEnd(unheard.id())))
+                            .position())
+                    .isEqualTo(unheard.start() + 1));
+  }
+
+  /** The two keep running, with a leader between them, and never get the new map. */
+  @Test
+  void oldReplicasThatReturnServeNobodyAndChangeNothing() {
+    String group = vnode.inside("billing");
+    RawClient raw = new RawClient(cluster);
+    GroupDescription old = describeOnceJoined(group);
+    cluster
+        .world()
+        .partition(
+            DoomedVnode.machinesOf(vnode.doomed),
+            DoomedVnode.machinesOf(
+                cluster.brokers().stream()
+                    .filter(broker -> !vnode.doomed.contains(broker))
+                    .toList()));
+    vnode.awaitLost(vnode.doomed);
+    vnode.recover();
+    cluster.publish(TOPIC, "a2");
+
+    boolean[] withheld = {true};
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              if (withheld[0]
+                  && Frame.CODEC.decode(sent.frame()) instanceof Frame.Call call
+                  && call.request() instanceof ClusterRequest.PullMap) {
+                sent.hold(Duration.ofSeconds(10));
+              }
+            });
+    cluster.world().heal();
+    for (int i = 0; i < 80; i++) {
+      for (SimBroker broker : vnode.doomed) {
+        cluster.awaitFailure(raw.send(broker, new GroupRequest.GetGeneration(old.name())));
+      }
+      cluster.runFor(Duration.ofMillis(100));
+    }
+    withheld[0] = false;
+
+    cluster.awaitAnswer(
+        cluster.admin()::freshView,
+        view -> view.map().serving().size() == cluster.brokers().size());
+    cluster.publish(TOPIC, "a3");
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1", "a2", "a3");
+    assertThat(vnode.awaitRepair().orphanedTails()).isEmpty();
+  }
+
+  @Test
+  void aBrokerDeletesNothingOnTheWordOfALostReplica() {
+    SegmentId segment = cluster.describe(TOPIC).ranges().getFirst().id();
+    RawClient oldLeader =
+        RawClient.posingAs(
+            cluster, cluster.await(cluster.admin().view()).map().replicasOf(vnode.id).getFirst());
+    vnode.loseMajority();
+    vnode.recover();
+
+    assertThat(
+            cluster.awaitFailure(
+                oldLeader.send(vnode.survivor, new DataRequest.DeleteCopy(segment, 0))))
+        .isEqualTo(Failure.FENCED);
+  }
+
+  @Test
+  void aReplicaThatHadNoCopyToFenceRefusesAnOldSegment() {
+    Segment old = cluster.describe(TOPIC).ranges().getFirst();
+    RawClient raw = RawClient.posingAsBroker(cluster);
+    vnode.loseMajority();
+    vnode.recover();
+
+    var unheard = new Segment(new SegmentId(old.id().topic(), 99), old.keys(), 1, old.placement());
+    var descriptor =
+        new SegmentDescriptor(
+            new TopicName(TOPIC), TopicSettings.DEFAULT, 0, 1, unheard, List.of());
+    var batch = new Batch(1, 1, 0, new ProducerId(1), 1, Bytes.utf8("late"));
+    var late =
+        new DataRequest.Replicate(
+            List.of(
+                new DataRequest.Replicate.Append(
+                    unheard.id(), 1, List.of(batch), descriptor.encode())));
+
+    assertThat(cluster.await(raw.send(vnode.survivor, late)).byIndex().values())
+        .singleElement()
+        .matches(DataRequest.Replicate.Rejection::fenced);
+  }
+
+  private GroupDescription describeOnceJoined(String group) {
+    cluster.await(join(group, TOPIC).leave());
+    return cluster.await(cluster.admin().describeGroup(group)).description();
+  }
+
+  private String topicApartFromItsVnode() {
+    String topic = cluster.createTopic(vnode.inside("apart")).name().value();
+    vnode.rollUntil(topic, replicas -> Collections.disjoint(replicas, vnode.doomed));
+    return topic;
+  }
+
+  private GroupConsumer join(String group, String topic) {
+    return cluster.await(cluster.client().join(group, List.of(topic), Start.EARLIEST));
+  }
+
+  private FencingToken tokenOf(String group) {
+    return cluster.await(cluster.admin().describeGroup(group)).description().token();
+  }
+}

@@ -1,0 +1,29 @@
+package dev.keel.protocol.cluster;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What shuts out a vnode's past, once it has been recovered from the loss of its majority. It is in
+ * the map, so every broker has it on disk.
+ *
+ * @param count how often this vnode, and those that it was split from, have been recovered
+ * @param disks the lost replicas. They may still take themselves for a majority, so each is refused
+ *     until it has registered again, which shows that it has seen this map
+ */
+public record RecoveryFence(int count, List<DiskId> disks) {
+  public static final RecoveryFence NONE = new RecoveryFence(0, List.of());
+
+  /** No counter of a vnode rises by 2^40 in its life. */
+  private static final int COUNTER_BITS = 40;
+
+  /** Where segment numbers, versions and generations go on. All that were used before are lower. */
+  public long floor() {
+    return (long) count << COUNTER_BITS;
+  }
+
+  public RecoveryFence next(List<DiskId> lost) {
+    return new RecoveryFence(
+        count + 1, Stream.concat(disks.stream(), lost.stream()).distinct().toList());
+  }
+}

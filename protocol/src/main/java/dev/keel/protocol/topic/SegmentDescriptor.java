@@ -1,0 +1,36 @@
+package dev.keel.protocol.topic;
+
+import dev.keel.common.Bytes;
+import dev.keel.common.TopicSettings;
+import dev.keel.protocol.codec.Codec;
+import dev.keel.protocol.segment.Predecessor;
+import dev.keel.protocol.segment.Segment;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What every replica stores beside its copy of a segment, so that the topic can be rebuilt from the
+ * copies if its vnode is lost. All of it had been committed when the segment was opened.
+ *
+ * @param layoutVersion tells which is the later of two topics of one name
+ * @param predecessors for each of its keys that has had any, the last segment with records. Their
+ *     keys may overlap, and then the higher number counts
+ */
+public record SegmentDescriptor(
+    TopicName topic,
+    TopicSettings settings,
+    long settingsVersion,
+    long layoutVersion,
+    Segment segment,
+    List<Predecessor> predecessors) {
+  private static final Codec<SegmentDescriptor> CODEC = Codec.of(SegmentDescriptor.class);
+
+  /** Null if nothing was stored. */
+  public static @Nullable SegmentDescriptor decode(Bytes stored) {
+    return stored.length() == 0 ? null : CODEC.decode(stored);
+  }
+
+  public Bytes encode() {
+    return CODEC.encode(this);
+  }
+}
