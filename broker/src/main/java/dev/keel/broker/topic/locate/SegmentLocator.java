@@ -107,7 +107,7 @@ public final class SegmentLocator {
       }
     }
     // A client has one look-up at a time for a topic, so an offline range must not prolong it.
-    boolean onlyOffline = unready.stream().allMatch(range -> range.isOffline(context.map()));
+    boolean onlyOffline = unready.stream().allMatch(this::lacksMajority);
     if (!unready.isEmpty() && attemptsLeft > 0 && (ready.isEmpty() || !onlyOffline)) {
       Gather.<ActiveRange, Done>each(
           unready,
@@ -130,6 +130,12 @@ public final class SegmentLocator {
           .forEach(location -> onward.put(location.segment(), activeAfter(topic, location)));
       done.ok(new Locate.Locations(ready, onward, historyOf(request.producer(), topic, ready)));
     }
+  }
+
+  /** True as soon as its brokers are down, which is long before they count as lost. */
+  private boolean lacksMajority(ActiveRange range) {
+    return range.survivors(context.map()).stream().filter(context::isUsable).count()
+        < range.placement().majority();
   }
 
   private static ProducerHistory historyOf(

@@ -12,7 +12,6 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.simulator.World;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +28,6 @@ class RangeGoingOfflineTest {
   /** It depends on the order in which the member hears of the deaths, so many are tried. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  @ExpectedToFail(bug = 139, with = "the waits for healthy keys", cases = 2)
   void theOtherRangesAreDeliveredWithoutWaitingForIt(int deaths) {
     List<Duration> waits = new ArrayList<>();
     for (int seed = 1; seed <= 6; seed++) {
