@@ -16,6 +16,7 @@ DEFAULT_PAGE_RECORDS = 500
 
 # Once retries have backed off this far, each waits as long for its connection.
 _CONNECT_WAIT = 0.3
+_NOTIFY_TIMEOUT = 5
 
 _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", 32 << 20),
@@ -54,6 +55,14 @@ class Brokers:
         with suppress(StopIteration, grpc.RpcError):
             self.next(channel, call)
         return response
+
+    def notify(self, name: str, request):
+        """Sends a request once, and ignores what becomes of it."""
+        path = "/keel.v1." + name.replace(".", "/")
+        with suppress(ValueError):  # The channel has been closed.
+            method = self._channels[self._current].unary_unary(path)
+            call = method.future(request.SerializeToString(), _NOTIFY_TIMEOUT, self.metadata)
+            call.add_done_callback(lambda _: None)  # Or it is cancelled when it is dropped.
 
     def start(self, channel, name: str, request):
         """On the wire, every kind of call that has one request is a server stream."""

@@ -53,6 +53,7 @@ class Consumer:
         self._maybe_committed = None
         self._polled = time.monotonic()
         self._confirmed = _Moment(float("-inf"), 0)
+        self._token_refused = False
         self._closed = threading.Event()
         threading.Thread(target=self._send_heartbeats, name="keel-heartbeat", daemon=True).start()
 
@@ -199,11 +200,21 @@ class Consumer:
         self._confirmed = max(self._confirmed, sent)
 
     def _send_heartbeats(self):
-        while not self._closed.wait(_HEARTBEAT_PERIOD):
+        awaited = None
+        while not self._closed.wait(_HEARTBEAT_PERIOD) and not self._token_refused:
             membership = self._membership
-            if membership and time.monotonic() - self._polled < self._max_poll_interval:
-                try:
-                    self._heartbeat(membership.member)
-                except KeelError as error:  # The next poll or commit meets any lasting failure.
-                    if error.code == "UNAUTHENTICATED":
-                        return
+            if not membership or time.monotonic() - self._polled >= self._max_poll_interval:
+                continue
+            if awaited and awaited.is_alive():
+                # On a slow link, an answer can wait behind a delivery for longer than a session.
+                self._brokers.notify("Keel.Heartbeat", membership.member)
+            else:
+                beat = partial(self._try_heartbeat, membership.member)
+                awaited = threading.Thread(target=beat, name="keel-heartbeat", daemon=True)
+                awaited.start()
+
+    def _try_heartbeat(self, member):
+        try:
+            self._heartbeat(member)
+        except KeelError as error:  # The next poll or commit meets any lasting failure.
+            self._token_refused = error.code == "UNAUTHENTICATED"

@@ -215,7 +215,6 @@ class SlowLinkTest(ScriptedTest):
     def test_heartbeats_go_on(self):
         self.assertTrue(self.heartbeats_arrive(lambda *_: b""))
 
-    @unittest.expectedFailure  # Bug 147.
     def test_heartbeats_go_on_while_their_answers_wait_behind_a_delivery(self):
         self.assertTrue(self.heartbeats_arrive(hang))
 
