@@ -57,6 +57,11 @@ class RootRecoveryOfLateOrdersTest {
     assertThat(story.map()).isEqualTo(story.before);
 
     story.recover();
+    cluster.runFor(SimBroker.LOST_AFTER.multipliedBy(2));
+    cluster
+        .await(cluster.admin().clusterStatus())
+        .offlineTopics()
+        .forEach(topic -> cluster.await(cluster.admin().reviveTopic(topic)));
 
     assertThat(story.awaitHealth().ring().vnodes().getFirst().replicaSet().epoch()).isPositive();
     cluster.withDisk(story.map().ring().vnodes().getFirst().replicas().getFirst()).machine().kill();

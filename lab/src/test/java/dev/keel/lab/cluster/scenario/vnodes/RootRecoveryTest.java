@@ -35,7 +35,6 @@ class RootRecoveryTest {
   @Test
   void brokersJoinAndAreReplacedAgain() {
     String token = story.createToken("billing");
-    cluster.createTopic("arrivals");
     cluster.runFor(ofSeconds(1));
     Term before = rootTerm();
     story.lose();
@@ -52,6 +51,7 @@ class RootRecoveryTest {
     assertThat(rootTerm().value()).isGreaterThan(before.value() + 1_000_000);
     assertThat(story.accepting(token)).hasSize(10);
     assertThat(cluster.await(cluster.admin().splitAllVnodes())).isEqualTo(2);
+    cluster.createTopic("arrivals");
     cluster.publish("arrivals", "a1");
   }
 
