@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.broker.raft.log.RaftEntryPayload;
 import dev.keel.broker.raft.message.RaftEnvelope;
 import dev.keel.broker.raft.message.RaftRpc;
+import dev.keel.client.Start;
 import dev.keel.client.internal.admin.AccessTokenAdmin;
+import dev.keel.client.internal.admin.VnodeRecoveries;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
@@ -19,6 +21,7 @@ import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.simulator.Machine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -57,11 +60,7 @@ class RootRecoveryOfLateOrdersTest {
     assertThat(story.map()).isEqualTo(story.before);
 
     story.recover();
-    cluster.runFor(SimBroker.LOST_AFTER.multipliedBy(2));
-    cluster
-        .await(cluster.admin().clusterStatus())
-        .offlineTopics()
-        .forEach(topic -> cluster.await(cluster.admin().reviveTopic(topic)));
+    reviveWhatIsOffline();
 
     assertThat(story.awaitHealth().ring().vnodes().getFirst().replicaSet().epoch()).isPositive();
     cluster.withDisk(story.map().ring().vnodes().getFirst().replicas().getFirst()).machine().kill();
@@ -79,6 +78,16 @@ class RootRecoveryOfLateOrdersTest {
     assertThat(story.awaitHealth().ring().vnodes()).hasSize(2);
     topics.forEach(cluster::describe);
     assertThat(story.stopped()).isEmpty();
+  }
+
+  @Test
+  void thatVnodeAndItsChildCanBeRecoveredNext() {
+    loseWithTwoReplicasOfTheVnodeOnceItsSplitReaches(lastReplica);
+    story.recover();
+
+    recoverVnodeAndExpectEveryRecord();
+
+    assertThat(story.map().ring().vnodes()).hasSize(2);
   }
 
   /** One has the split in its map, and the other only in its log. */
@@ -101,6 +110,7 @@ class RootRecoveryOfLateOrdersTest {
     assertThat(story.stopped()).hasSameElementsAs(story.vnodeReplicas.subList(0, 2));
     assertThat(vnodeLeader.whyStopped().orElseThrow()).contains("recovered without this broker");
     assertThat(story.map().ring().vnodes()).hasSize(1);
+    recoverVnodeAndExpectEveryRecord();
   }
 
   @Test
@@ -202,7 +212,7 @@ class RootRecoveryOfLateOrdersTest {
   }
 
   private void loseWithTwoReplicasOfTheVnodeOnceItsSplitReaches(SimBroker follower) {
-    topics.forEach(cluster::createTopic);
+    topics.forEach(this::createWithARecordThatOutlivesTheLoss);
     story.doomed.add(vnodeLeader);
     story.keepMapsAmongTheDoomed();
     SimClient operator = cluster.newClient();
@@ -218,6 +228,39 @@ class RootRecoveryOfLateOrdersTest {
     story.doomed.add(story.vnodeReplicas.get(1));
     story.lose();
     assertThat(story.map().ring().vnodes()).hasSize(1);
+  }
+
+  private void createWithARecordThatOutlivesTheLoss(String topic) {
+    List<SimBroker> lost = new ArrayList<>(story.doomed);
+    lost.addAll(story.vnodeReplicas);
+    while (cluster.createTopic(topic).ranges().getFirst().placement().replicas().stream()
+        .map(cluster::withDisk)
+        .allMatch(lost::contains)) {
+      cluster.await(cluster.admin().deleteTopic(topic));
+    }
+    cluster.publish(topic, "a1");
+    cluster.runFor(ofSeconds(1));
+  }
+
+  private void recoverVnodeAndExpectEveryRecord() {
+    cluster.runFor(SimBroker.LOST_AFTER.multipliedBy(2));
+    VnodeRecoveries recoveries = cluster.admin().vnodeRecoveries();
+    cluster.await(
+        recoveries.carryOut(
+            cluster.await(recoveries.plan(story.before.ring().vnodes().getFirst().id()))));
+    reviveWhatIsOffline();
+    for (String topic : topics) {
+      cluster.publish(topic, "a2");
+      assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a1", "a2");
+    }
+  }
+
+  private void reviveWhatIsOffline() {
+    cluster.runFor(SimBroker.LOST_AFTER.multipliedBy(2));
+    cluster
+        .await(cluster.admin().clusterStatus())
+        .offlineTopics()
+        .forEach(topic -> cluster.await(cluster.admin().reviveTopic(topic)));
   }
 
   private static boolean appends(Frame frame, Class<? extends RaftEntryPayload> kind) {
