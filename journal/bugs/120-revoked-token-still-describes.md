@@ -11,6 +11,6 @@ its start until it has its cluster's view. Members' heartbeats still count. The 
 Promise S8, that tokens work without the root's majority and after a power cut, holds wherever the brokers are no minority, which is wherever records can be written. A lone broker cannot tell dead peers from unreachable
 ones that have revoked a token, so there one promise must yield, and it is S8.
 
-**Test:** `TokenRevocationTest`: `noBrokerDescribesItsClusterToARevokedToken`, and the four after it.
+**Test:** `TokenRevocationTest`: `noBrokerDescribesItsClusterToARevokedToken`, and the four after it. `AuthenticatorTest` for the gateways.
 
 **Cost:** in a minority, the console, `keel cluster status` and `/metrics` need the bootstrap token, and nothing can be revoked. Prometheus then reports the broker as not scraped. A client whose seeds are all in a minority learns no routes from them.

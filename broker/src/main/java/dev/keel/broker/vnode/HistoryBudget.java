@@ -7,8 +7,9 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.TopicRequest;
-import dev.keel.runtime.Loop;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
@@ -29,18 +30,22 @@ final class HistoryBudget {
   /** The topics that are spared take a quarter of the limit at most. */
   private static final int SPARED_FRACTION = 4;
 
-  private final Loop loop;
+  /** An owner of tokens leaves one byte free for so many of its own, for the other owners. */
+  private static final int OWN_PER_FREE = 7;
+
+  private final LongSupplier nanoTime;
   private final TopicStateMachine topics;
   private final LongSupplier limitBytes;
+  private final Map<String, Long> usedByOwner = new HashMap<>();
   private long nextMeasureNanos;
   private long limit;
   private long usedBytes;
 
-  HistoryBudget(Loop loop, TopicStateMachine topics, LongSupplier limitBytes) {
-    this.loop = loop;
+  HistoryBudget(LongSupplier nanoTime, TopicStateMachine topics, LongSupplier limitBytes) {
+    this.nanoTime = nanoTime;
     this.topics = topics;
     this.limitBytes = limitBytes;
-    this.nextMeasureNanos = loop.nanoTime();
+    this.nextMeasureNanos = nanoTime.getAsLong();
   }
 
   /** The limit at which all a broker's vnodes take a third of its heap. */
@@ -58,14 +63,27 @@ final class HistoryBudget {
   }
 
   private boolean isOver(TopicName name, int eighths) {
-    if (loop.nanoTime() - nextMeasureNanos >= 0) {
-      nextMeasureNanos = loop.nanoTime() + MEASURE_NANOS;
-      limit = limitBytes.getAsLong();
-      usedBytes = topics.all().stream().mapToLong(HistoryBudget::bytesOf).sum();
+    if (nanoTime.getAsLong() - nextMeasureNanos >= 0) {
+      measure();
     }
-    return usedBytes > limit / 8 * eighths
-        && topics.find(name) instanceof Result.Ok<Topic>(var topic)
+    return topics.find(name) instanceof Result.Ok<Topic>(var topic)
+        && usedBytes + usedByOwner.getOrDefault(topic.owner(), 0L) / OWN_PER_FREE
+            > limit / 8 * eighths
         && bytesOf(topic) > limit / SPARED_FRACTION / topics.all().size();
+  }
+
+  private void measure() {
+    nextMeasureNanos = nanoTime.getAsLong() + MEASURE_NANOS;
+    limit = limitBytes.getAsLong();
+    usedBytes = 0;
+    usedByOwner.clear();
+    for (Topic topic : topics.all()) {
+      long bytes = bytesOf(topic);
+      usedBytes += bytes;
+      if (topic.owner() != null) {
+        usedByOwner.merge(topic.owner(), bytes, Long::sum);
+      }
+    }
   }
 
   private static long bytesOf(Topic topic) {

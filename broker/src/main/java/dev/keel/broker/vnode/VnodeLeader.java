@@ -100,7 +100,7 @@ final class VnodeLeader {
     this.leadership = leadership;
     this.topics = state.topics();
     this.groups = state.groups();
-    this.history = new HistoryBudget(context.loop(), topics, this::historyBudgetBytes);
+    this.history = new HistoryBudget(context.loop()::nanoTime, topics, this::historyBudgetBytes);
     this.lastHash = state.lastHash();
     int arcVersion = state.arcVersion();
     this.topicLeader =

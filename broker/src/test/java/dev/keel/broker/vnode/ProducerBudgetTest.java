@@ -13,6 +13,7 @@ import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Placement;
@@ -23,11 +24,14 @@ import dev.keel.protocol.segment.SequenceRules;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.TopicRequest.ClaimName;
+import dev.keel.protocol.wire.TopicRequest.Locate;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -156,6 +160,26 @@ class ProducerBudgetTest {
     owner = "tenant";
 
     assertThat(apply(creation("arrivals", 1024))).isTrue();
+  }
+
+  @Test
+  void anOwnerThatTakesAllTheSegmentsThatItCanLeavesSomeForAnother() {
+    IntStream.range(0, 30).forEach(i -> create("quiet-" + i, 1));
+    AtomicLong nanos = new AtomicLong();
+    var budget =
+        new HistoryBudget(() -> nanos.addAndGet(1_000_000_000), state.topics(), () -> 128 << 10);
+    List<Integer> segments = new ArrayList<>();
+    for (String each : List.of("flood", "tenant")) {
+      owner = each;
+      Topic topic = create(each, 1);
+      var locate = new Locate(topic.name(), null, StepFunction.ZERO, List.of(), new ProducerId(1));
+      while (!budget.refuses(locate)) {
+        seal(topic, SealPlan.roll(KeyRange.ALL), Map.of(new ProducerId(1), 1L));
+      }
+      segments.add(topic.sealedSegments().count());
+    }
+
+    assertThat(segments.getLast()).isGreaterThan(segments.getFirst() / 12);
   }
 
   private Topic create(String name, int ranges) {

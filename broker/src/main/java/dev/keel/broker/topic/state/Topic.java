@@ -89,7 +89,7 @@ public final class Topic {
   }
 
   /** Whose share of the vnode it takes. */
-  @Nullable String owner() {
+  public @Nullable String owner() {
     return owner;
   }
 
