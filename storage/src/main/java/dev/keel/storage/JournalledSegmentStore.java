@@ -78,8 +78,8 @@ final class JournalledSegmentStore implements SegmentStore {
   }
 
   @Override
-  public boolean hasHeadroom() {
-    return localSegments.freeSpace().hasHeadroom();
+  public boolean hasHeadroomFor(long recordBytes) {
+    return localSegments.freeSpace().hasHeadroomFor(recordBytes);
   }
 
   @Override

@@ -67,8 +67,8 @@ public interface SegmentStore {
   /** Whether more metadata would take the space that the disk needs in order to be emptied. */
   boolean isFullForMetadata();
 
-  /** Whether even a full disk can still take the few records that a seal may be waiting for. */
-  boolean hasHeadroom();
+  /** Whether even a full disk can take these records, for a seal, and still empty itself. */
+  boolean hasHeadroomFor(long recordBytes);
 
   /**
    * The fsync latency: that of the last flush, or the age of the oldest unflushed change if that is

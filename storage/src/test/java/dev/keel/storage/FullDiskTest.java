@@ -32,7 +32,8 @@ class FullDiskTest {
     fillUp();
 
     assertThat(CAPACITY - drive.usedBytes()).isBetween(128L << 10, 512L << 10);
-    assertThat(fixture.segments().hasHeadroom()).isTrue();
+    assertThat(fixture.segments().hasHeadroomFor(10_000)).isTrue();
+    assertThat(fixture.segments().hasHeadroomFor(CAPACITY - drive.usedBytes())).isFalse();
   }
 
   @Test

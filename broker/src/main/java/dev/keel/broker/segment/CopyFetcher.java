@@ -77,8 +77,7 @@ final class CopyFetcher {
 
   /** Fetches and appends the copy's next missing chunk, and returns that chunk. */
   void fetchChunk(Target target, boolean urgent, Callback<List<Batch>> done) {
-    // A full disk spends its headroom on a seal, since without seals no topic could be deleted.
-    if (urgent ? !store.hasHeadroom() : store.isFull()) {
+    if (!hasRoom(0, urgent)) {
       done.fail(DISK_FULL);
       return;
     }
@@ -92,7 +91,7 @@ final class CopyFetcher {
                 admission.admit(
                     recordBytes(chunk.batches()),
                     done,
-                    () -> addChunk(target, from, chunk, done))));
+                    () -> addChunk(target, from, chunk, urgent, done))));
   }
 
   static long recordBytes(List<Batch> batches) {
@@ -103,8 +102,22 @@ final class CopyFetcher {
     return bytes;
   }
 
+  /** A full disk spends some headroom on a seal, since without seals no topic could be deleted. */
+  private boolean hasRoom(long recordBytes, boolean urgent) {
+    return !store.isFull() || (urgent && store.hasHeadroomFor(recordBytes));
+  }
+
   private void addChunk(
-      Target target, long from, ReadCopy.Batches chunk, Callback<List<Batch>> done) {
+      Target target,
+      long from,
+      ReadCopy.Batches chunk,
+      boolean urgent,
+      Callback<List<Batch>> done) {
+    // Only now is its size known, and other chunks may have taken the room meanwhile.
+    if (!hasRoom(recordBytes(chunk.batches()), urgent)) {
+      done.fail(DISK_FULL);
+      return;
+    }
     extend(target.segment(), target.start(), chunk.batches(), chunk.descriptor());
     if (localEnd(target) > from) {
       done.ok(chunk.batches());

@@ -36,9 +36,9 @@ public final class FreeSpaceEstimate {
     return usage.freeBytes() < usage.metadataKeptBytes();
   }
 
-  /** Whether all that has been taken would fit, were the headroom used too. */
-  public boolean hasHeadroom() {
-    return leftBytes() > 0;
+  /** Whether these would fit too, and leave Raft and deletions half of what is kept for them. */
+  public boolean hasHeadroomFor(long recordBytes) {
+    return leftBytes() - WRITES_PER_RECORD * recordBytes > usage.metadataKeptBytes() / 2;
   }
 
   public void onAppended(long bytes) {

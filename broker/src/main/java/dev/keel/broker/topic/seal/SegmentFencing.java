@@ -1,9 +1,11 @@
 package dev.keel.broker.topic.seal;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.BootHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.DataRequest.Fence;
@@ -93,16 +95,48 @@ final class SegmentFencing {
       Stream<DiskId> mayBeLonger =
           segment.placement().replicas().stream()
               .filter(disk -> !replies.containsKey(disk) || replies.get(disk).end() > end.end());
-      List<BootHistory> witnesses = deciding.stream().map(Fence.Fenced::witness).toList();
-      done.ok(SegmentEnd.of(segment, end, mayBeLonger, witnesses).foundFrom(deciding));
+      finish(end, mayBeLonger, deciding);
     }
   }
 
   /** Each replica either completes its copy or fails, so {@code done} completes exactly once. */
   private void onFailure(Failure failure) {
-    if (++failures == segment.placement().replicas().size() - majority() + 1) {
+    List<DiskId> all = segment.placement().replicas();
+    if (++failures != all.size() - majority() + 1) {
+      return;
+    }
+    if (failure.code() == ErrorCode.DISK_FULL && replies.size() == all.size()) {
+      // A fill may have got part of the way, so the lengths are asked for again.
+      Gather.<DiskId, Fence.Fenced>all(
+          all,
+          (replica, fenced) -> replicas.call(replica, new Fence(segment), fenced),
+          done.delegateFailure(this::endWithoutCopying));
+    } else {
       done.fail(failure);
     }
+  }
+
+  /**
+   * Any majority may decide, so with no room to copy the longest, the shortest copies do. The
+   * longest of those is on a majority already.
+   */
+  private void endWithoutCopying(List<Fence.Fenced> all) {
+    List<Fence.Fenced> shortest =
+        all.stream()
+            .sorted(Comparator.comparingLong(fenced -> fenced.copy().end()))
+            .limit(majority())
+            .toList();
+    CopySummary end = shortest.getLast().copy();
+    Stream<DiskId> longer =
+        all.stream()
+            .filter(fenced -> fenced.copy().end() > end.end())
+            .map(fenced -> fenced.witness().disk());
+    finish(end, longer, shortest);
+  }
+
+  private void finish(CopySummary end, Stream<DiskId> mayBeLonger, List<Fence.Fenced> decisive) {
+    List<BootHistory> witnesses = decisive.stream().map(Fence.Fenced::witness).toList();
+    done.ok(SegmentEnd.of(segment, end, mayBeLonger, witnesses).foundFrom(decisive));
   }
 
   private int majority() {

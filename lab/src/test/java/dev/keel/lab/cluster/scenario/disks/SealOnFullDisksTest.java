@@ -1,0 +1,58 @@
+package dev.keel.lab.cluster.scenario.disks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.client.Start;
+import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.lab.cluster.harness.Incompressible;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.simulator.Drive;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A writer alone has a batch that is larger than its full followers' reserves. */
+class SealOnFullDisksTest {
+  private static final String TOPIC = "arrivals";
+
+  @ParameterizedTest(name = "seed {0}, a follower behind: {1}")
+  @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+  void theSealKeepsWhatWasAcknowledgedAndTheTopicCanBeDeleted(long seed, boolean behind) {
+    SimCluster cluster = new SimCluster(seed);
+    Segment segment = cluster.createTopic(TOPIC).ranges().getFirst();
+    SimBroker writer = cluster.writerOf(TOPIC);
+    List<SimBroker> followers = cluster.othersThan(writer);
+    cluster.publish(TOPIC, "a1");
+    if (behind) {
+      followers.getFirst().machine().kill();
+    }
+    cluster.publish(TOPIC, "a2");
+    RawClient producer = RawClient.posingAsBroker(cluster);
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.isolate(writer);
+    var unacknowledged =
+        producer.produce(writer, segment, 0, 1, "a" + Incompressible.text(300_000));
+    cluster.runFor(Duration.ofMillis(100));
+    assertThat(unacknowledged).isNotDone();
+    cluster.brokers().forEach(broker -> broker.machine().cutPower());
+    cluster.world().heal();
+    writer.start();
+
+    for (SimBroker follower : followers) {
+      Drive drive = follower.machine().drive();
+      drive.limitTo(drive.usedBytes());
+      // The writer's fence is then among the first two, so the seal aims at its end.
+      drive.slowFlushesBy(Duration.ofMillis(30));
+      follower.start();
+    }
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1", "a2");
+    assertThat(cluster.awaitStatus(ClusterStatus::isServing).orphanedTails()).isEmpty();
+    cluster.await(cluster.admin().deleteTopic(TOPIC));
+  }
+}
