@@ -74,7 +74,12 @@ public final class Drive {
 
   /** Makes every read of a file throw from now on. */
   public void failReads(String file) {
-    inode(file).failReads();
+    inode(file).setUnreadable(true);
+  }
+
+  /** Ends every {@link #failReads}. */
+  public void restoreReads() {
+    disk.files().values().forEach(inode -> inode.setUnreadable(false));
   }
 
   public void truncate(String file, long size) {

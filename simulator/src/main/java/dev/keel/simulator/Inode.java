@@ -73,8 +73,8 @@ final class Inode {
     prompt = true;
   }
 
-  void failReads() {
-    unreadable = true;
+  void setUnreadable(boolean unreadable) {
+    this.unreadable = unreadable;
   }
 
   /** Shortens the file behind its owner's back. */

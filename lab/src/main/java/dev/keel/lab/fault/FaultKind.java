@@ -50,6 +50,8 @@ public enum FaultKind {
   /** A disk is restored from an earlier copy. */
   ROLL_BACK,
   FLIP_BIT,
+  /** For a while, or until a restart, reads of some sorted files fail. */
+  READ_ERRORS,
   /** A file loses its end. */
   TRUNCATE,
   /** One of the only two copies of a record is cut from its journal, while the other is down. */

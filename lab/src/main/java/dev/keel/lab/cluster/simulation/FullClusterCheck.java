@@ -41,7 +41,8 @@ final class FullClusterCheck {
     cluster.createTopic(BULK);
     cluster.createTopic(LOAD, TopicSettings.DEFAULT.withMinRanges(16));
     for (int i = 0; i < RECORDS; i++) {
-      cluster.publish(BULK, VALUE);
+      // Equal values would shrink to a tenth in a block of the usual size.
+      cluster.publish(BULK, "x" + Incompressible.text(VALUE.length() + i));
     }
     makeMetadata();
     cluster.runFor(Duration.ofSeconds(5));

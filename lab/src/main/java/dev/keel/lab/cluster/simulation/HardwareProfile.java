@@ -14,13 +14,16 @@ import java.time.Duration;
 record HardwareProfile(Duration longestFlush, Duration longestFrame, StorageSettings storage) {
   static HardwareProfile draw(RandomChoices random) {
     return new HardwareProfile(
-        random.micros(1_000, 40_000),
-        random.micros(200, 10_000),
-        withEarlyAging(
-            random,
-            random.oneIn(3)
-                ? withLittleMemory(random.scale(2_000, 20_000))
-                : StorageSettings.TINY));
+        random.micros(1_000, 40_000), random.micros(200, 10_000), drawStorage(random));
+  }
+
+  private static StorageSettings drawStorage(RandomChoices random) {
+    if (random.oneIn(10)) {
+      return StorageSettings.SMALL;
+    }
+    return withEarlyAging(
+        random,
+        random.oneIn(3) ? withLittleMemory(random.scale(2_000, 20_000)) : StorageSettings.TINY);
   }
 
   /** Within one run, files grow old, quiet segments have gaps, and copies go to catalog files. */

@@ -43,7 +43,7 @@ record SeedPlan(
         mix,
         drawSites(random, mix.groups().size()),
         NemesisProfile.draw(random),
-        Duration.ofSeconds(random.from(14, 48)));
+        Duration.ofSeconds(random.from(14, 48)).multipliedBy(random.oneIn(30) ? 4 : 1));
   }
 
   private static int drawBrokers(RandomChoices random, int least) {

@@ -2,6 +2,7 @@ package dev.keel.lab.cluster.simulation;
 
 import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.lab.checker.History;
+import dev.keel.lab.checker.LivenessDeadlines;
 import dev.keel.lab.checker.Verdict;
 import dev.keel.lab.checker.recording.HistoryRecorder;
 import dev.keel.lab.cluster.harness.SimBroker;
@@ -42,6 +43,7 @@ public final class Simulation {
   private final World world;
   private final HistoryRecorder recorder;
   private final RunLog runLog;
+  private final List<SimulationReport.Breach> breaches = new ArrayList<>();
 
   /** {@code timeline} is told of each fault and each phase, as it comes. */
   public Simulation(long seed, int minBrokers, Consumer<String> timeline) {
@@ -63,27 +65,10 @@ public final class Simulation {
   }
 
   public SimulationReport run() {
-    List<SimulationReport.Breach> breaches = new ArrayList<>();
     try {
-      SimCluster cluster = play();
-      Verdict verdict = history().check();
-      verdict.reached().forEach((reached, times) -> runLog.count("reached", reached, times));
-      verdict
-          .violations()
-          .forEach(
-              found ->
-                  breaches.add(
-                      new SimulationReport.Breach(
-                          seed, minBrokers, found.promise() + ": " + found.evidence(), null)));
-      if (seed % SEEDS_PER_FULL_CLUSTER_CHECK == 0) {
-        runLog.note("filling every disk");
-        runLog.count(FaultCase.EVERY_DISK_FILLED);
-        new FullClusterCheck(cluster).run();
-      } else {
-        new ZoneLoss(cluster, runLog).play();
-        checkNoTailIsListed(cluster);
-        new MajorityLoss(cluster, runLog).play();
-      }
+      runLog.note(scenario.toString());
+      SimCluster cluster = newCluster();
+      playLastActs(cluster, play(cluster));
     } catch (RuntimeException | AssertionError e) {
       breaches.add(
           new SimulationReport.Breach(seed, minBrokers, String.valueOf(e.getMessage()), e));
@@ -91,8 +76,7 @@ public final class Simulation {
     return new SimulationReport(1, world.now(), world.traceHash(), breaches, runLog.counts());
   }
 
-  private SimCluster play() {
-    runLog.note(scenario.toString());
+  private SimCluster newCluster() {
     SimCluster cluster =
         new SimCluster(
             world,
@@ -105,6 +89,10 @@ public final class Simulation {
                 ? AccessSecret.generate(AccessSecret.BOOTSTRAP_ID, world.random())
                 : null);
     scenario.hardwareProfile().impose(cluster);
+    return cluster;
+  }
+
+  private AuditedState play(SimCluster cluster) {
     SurplusCase.count(world, runLog);
     ClientHosts clientHosts = new ClientHosts(cluster, recorder, scenario.mix());
     Traffic traffic = clientHosts.traffic();
@@ -155,13 +143,53 @@ public final class Simulation {
     checkCopies(cluster);
     cluster.brokers().forEach(this::countStorageCases);
 
-    new LastPowerCut(cluster, recorder, runLog).play(traffic.topics(), scenario.mix().groups());
+    var audited = new AuditedState(cluster, recorder, traffic.topics(), scenario.mix().groups());
+    cutAllPower(cluster);
+    audited.checkAfter("the last power cut");
     awaitRepairs(cluster);
     nemesis.onHealed();
     topicChanges.check();
     accessTokens.check();
     checkCopies(cluster);
-    return cluster;
+    checkHistory();
+    return audited;
+  }
+
+  /** The audit may have been served from memory, so it does not show what a start can rebuild. */
+  private void cutAllPower(SimCluster cluster) {
+    runLog.note("cutting all power");
+    runLog.count(FaultCase.LAST_POWER_CUT);
+    List<SimBroker> running =
+        cluster.brokers().stream().filter(broker -> broker.machine().isRunning()).toList();
+    running.forEach(broker -> broker.machine().cutPower());
+    running.forEach(SimBroker::start);
+    cluster.awaitStatus(ClusterStatus::isServing, LivenessDeadlines.KEEL.recovery());
+  }
+
+  private void checkHistory() {
+    Verdict verdict = history().check();
+    verdict.reached().forEach((reached, times) -> runLog.count("reached", reached, times));
+    verdict.violations().stream()
+        .map(found -> found.promise() + ": " + found.evidence())
+        .forEach(
+            evidence ->
+                breaches.add(new SimulationReport.Breach(seed, minBrokers, evidence, null)));
+  }
+
+  /** Faults that are too large to be mixed with the others. */
+  private void playLastActs(SimCluster cluster, AuditedState audited) {
+    if (seed % SEEDS_PER_FULL_CLUSTER_CHECK == 0) {
+      runLog.note("filling every disk");
+      runLog.count(FaultCase.EVERY_DISK_FILLED);
+      new FullClusterCheck(cluster).run();
+      audited.checkAfter("every disk was filled");
+      return;
+    }
+    if (new ZoneLoss(cluster, runLog).play()) {
+      audited.checkAfter("the loss of a zone");
+      checkCopies(cluster);
+    }
+    new MajorityLoss(cluster, runLog).play();
   }
 
   private void countStorageCases(SimBroker broker) {

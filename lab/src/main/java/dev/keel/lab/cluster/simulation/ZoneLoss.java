@@ -49,9 +49,10 @@ final class ZoneLoss {
     this.random = new RandomChoices(cluster.world().random());
   }
 
-  void play() {
+  /** Says whether it lost a zone. */
+  boolean play() {
     if (!outlivesAnyZone(cluster.awaitStatus(ClusterStatus::isServing).view().map())) {
-      return;
+      return false;
     }
     List<SimBroker> brokers =
         awaitWhole().serving().stream().map(broker -> cluster.withDisk(broker.disk())).toList();
@@ -81,6 +82,7 @@ final class ZoneLoss {
     if (!values.equals(List.of("a1", "a2"))) {
       throw new AssertionError("After the loss of " + zone + ", " + TOPIC + " has " + values + ".");
     }
+    return true;
   }
 
   private static List<SimBroker> inZone(@Nullable Zone zone, List<SimBroker> brokers) {

@@ -82,6 +82,7 @@ final class FaultDispatcher {
       case WIPE_SOLE_COPY -> compoundFaults.wipeSoleCopy();
       case ROLL_BACK -> disks.rollBack(victim);
       case FLIP_BIT -> disks.flipBit(victim);
+      case READ_ERRORS -> disks.failReads(victim);
       case TRUNCATE -> disks.truncate(victim);
       case LOST_JOURNAL_TAIL -> compoundFaults.loseJournalTail();
       case LOST_BROKER -> roster.destroy(victim);

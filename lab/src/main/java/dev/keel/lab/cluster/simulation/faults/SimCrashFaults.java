@@ -94,6 +94,8 @@ final class SimCrashFaults {
 
   void start(SimBroker broker) {
     if (!broker.machine().isRunning() && context.brokers().contains(broker)) {
+      // A file that cannot be read stops a start, until an operator mends it.
+      broker.machine().drive().restoreReads();
       try {
         broker.start();
       } catch (UncheckedIOException e) {

@@ -8,6 +8,7 @@ import dev.keel.simulator.Drive;
 import dev.keel.simulator.Machine;
 import dev.keel.storage.format.FileKind;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -119,6 +120,23 @@ final class SimDiskFaults {
 
   void truncate(SimBroker victim) {
     damage(victim, "truncate", Drive::truncateSomeFile);
+  }
+
+  /** The broker cannot tell this from damage, and may replace what it could not read. */
+  void failReads(SimBroker victim) {
+    diskDamageLimit.begin(victim);
+    Machine machine = victim.machine();
+    List<String> files =
+        machine.disk().list().stream()
+            .filter(file -> FileKind.SORTED.owns(file) && random.oneIn(2))
+            .toList();
+    context
+        .activeFaults()
+        .begin(FaultEffect.DISK, machine, "cannot read " + files + " of")
+        .undoneBy(machine.drive()::restoreReads)
+        .undoneBy(() -> diskDamageLimit.awaitDiscovery(() -> true))
+        .endSometime();
+    files.forEach(machine.drive()::failReads);
   }
 
   boolean mayLoseJournalTail() {

@@ -21,6 +21,7 @@ public final class SimFaults {
           FaultKind.WIPE_SOLE_COPY,
           FaultKind.ROLL_BACK,
           FaultKind.FLIP_BIT,
+          FaultKind.READ_ERRORS,
           FaultKind.TRUNCATE,
           FaultKind.LOST_JOURNAL_TAIL,
           FaultKind.LOST_BROKER,
@@ -55,7 +56,14 @@ public final class SimFaults {
 
   static boolean damagesDisk(FaultKind kind) {
     return switch (kind) {
-      case WIPE, WIPE_SOLE_COPY, ROLL_BACK, FLIP_BIT, TRUNCATE, LOST_JOURNAL_TAIL, LOST_BROKER ->
+      case WIPE,
+          WIPE_SOLE_COPY,
+          ROLL_BACK,
+          FLIP_BIT,
+          READ_ERRORS,
+          TRUNCATE,
+          LOST_JOURNAL_TAIL,
+          LOST_BROKER ->
           true;
       default -> false;
     };

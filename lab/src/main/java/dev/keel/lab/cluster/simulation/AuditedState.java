@@ -1,17 +1,12 @@
 package dev.keel.lab.cluster.simulation;
 
 import dev.keel.client.Start;
-import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.lab.checker.AppRecord;
 import dev.keel.lab.checker.History;
-import dev.keel.lab.checker.LivenessDeadlines;
 import dev.keel.lab.checker.Operation;
 import dev.keel.lab.checker.TopicKey;
 import dev.keel.lab.checker.recording.HistoryRecorder;
-import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.lab.cluster.simulation.faults.FaultCase;
-import dev.keel.lab.cluster.simulation.faults.RunLog;
 import dev.keel.protocol.group.GroupDescription;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -22,33 +17,25 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/**
- * Cuts the power of every broker after the audit, and reads everything again. The audit may have
- * been served from memory, so only this shows that a start can rebuild all that it saw.
- */
-final class LastPowerCut {
+/** The records and committed cursors at the audit, which must outlive a run's later acts. */
+final class AuditedState {
   private final SimCluster cluster;
   private final HistoryRecorder recorder;
-  private final RunLog runLog;
+  private final List<String> topics;
+  private final List<GroupDescription> groups;
 
-  LastPowerCut(SimCluster cluster, HistoryRecorder recorder, RunLog runLog) {
+  AuditedState(
+      SimCluster cluster, HistoryRecorder recorder, List<String> topics, List<String> groups) {
     this.cluster = cluster;
     this.recorder = recorder;
-    this.runLog = runLog;
+    this.topics = topics;
+    this.groups = groups.stream().map(this::describe).toList();
   }
 
-  void play(List<String> topics, List<String> groups) {
-    List<GroupDescription> before = groups.stream().map(this::describe).toList();
-    runLog.note("cutting all power");
-    runLog.count(FaultCase.LAST_POWER_CUT);
-    List<SimBroker> running =
-        cluster.brokers().stream().filter(broker -> broker.machine().isRunning()).toList();
-    running.forEach(broker -> broker.machine().cutPower());
-    running.forEach(SimBroker::start);
-    cluster.awaitStatus(ClusterStatus::isServing, LivenessDeadlines.KEEL.recovery());
-
-    checkRecords(topics.stream().flatMap(this::readAll).toList());
-    before.forEach(group -> checkCommitted(group, describe(group.name().value())));
+  /** Reads everything again. */
+  void checkAfter(String act) {
+    checkRecords(act, topics.stream().flatMap(this::readAll).toList());
+    groups.forEach(group -> checkCommitted(act, group, describe(group.name().value())));
   }
 
   /** The recorder notes each id and timestamp, so the checker sees any that has changed. */
@@ -57,7 +44,7 @@ final class LastPowerCut {
   }
 
   /** A record of unknown outcome may land even now, but only once, and after the audited ones. */
-  private void checkRecords(List<AppRecord> read) {
+  private void checkRecords(String act, List<AppRecord> read) {
     History history = recorder.history();
     Map<TopicKey, List<AppRecord>> audited =
         byKey(history.all(Operation.Audit.class).flatMap(audit -> audit.events().stream()));
@@ -83,7 +70,7 @@ final class LastPowerCut {
       List<AppRecord> now = found.getOrDefault(key, List.of());
       if (!now.equals(then)) {
         throw new AssertionError(
-            "The last power cut turned " + key + " from " + then + " into " + now + ".");
+            "After " + act + ", " + key + " is " + now + ", and not " + then + ".");
       }
     }
   }
@@ -94,14 +81,14 @@ final class LastPowerCut {
             AppRecord::key, LinkedHashMap::new, Collectors.toCollection(ArrayList::new)));
   }
 
-  private static void checkCommitted(GroupDescription before, GroupDescription after) {
+  private static void checkCommitted(String act, GroupDescription before, GroupDescription after) {
     for (GroupDescription.Committed then : before.topics()) {
       if (after.topics().stream()
           .noneMatch(
               now ->
                   now.id().equals(then.id())
                       && now.positions().max(then.positions()).equals(now.positions()))) {
-        throw new AssertionError("The last power cut moved " + then + " back: " + after + ".");
+        throw new AssertionError("After " + act + ", " + then + " has moved back: " + after + ".");
       }
     }
   }
