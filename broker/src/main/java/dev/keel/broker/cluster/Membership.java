@@ -422,7 +422,7 @@ public final class Membership {
         request.history(),
         behind ->
             done.complete(
-                behind
+                behind && !request.first()
                     ? Result.refused(ErrorCode.WRONG_CLUSTER, "The caller's disk is an old copy.")
                     : initializedView().map(ClusterView::map)));
   }

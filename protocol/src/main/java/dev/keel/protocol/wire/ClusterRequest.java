@@ -139,9 +139,13 @@ public sealed interface ClusterRequest<R> extends Request<R> {
    * Asks for the map of a broker whose gossip showed a later epoch. It is refused to a disk that
    * has been rolled back, since a restored cluster must not take the map of the one that it
    * replaces.
+   *
+   * @param first whether the caller has no map. It is then given one even so, as an empty disk
+   *     would be: without a roster it could never check its disk
    */
   @Tag(510)
-  record PullMap(DiskHistory history) implements ClusterRequest<ClusterMap>, BetweenBrokers {}
+  record PullMap(DiskHistory history, boolean first)
+      implements ClusterRequest<ClusterMap>, BetweenBrokers {}
 
   /** Asks the root's leader to raise the feature level to at least {@code level}. */
   @Tag(530)

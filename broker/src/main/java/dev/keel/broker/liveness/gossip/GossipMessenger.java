@@ -236,7 +236,7 @@ public final class GossipMessenger {
     pulling = true;
     calls.call(
         from,
-        new ClusterRequest.PullMap(history),
+        new ClusterRequest.PullMap(history, !saved.hasOrIsSavingMap()),
         PATIENCE,
         result -> {
           pulling = false;
