@@ -149,12 +149,13 @@ public final class ReservedDisk implements Disk {
         + Math.max(fixedBytes, coreBytes * (1 + Math.ceilDiv(sortingBytes, coreBytes)));
   }
 
+  /** Each release costs an fsync, so they double where the write's own size is not enough. */
   private <T> T retryWithReserve(String name, long bytes, Supplier<T> attempt) {
-    while (true) {
+    for (long wantedBytes = bytes; ; wantedBytes = 2 * wantedBytes + 1) {
       try {
         return attempt.get();
       } catch (DiskFullException e) {
-        if (!reserve.release(bytes, floorFor(name))) {
+        if (!reserve.release(wantedBytes, floorFor(name))) {
           throw e;
         }
       }
