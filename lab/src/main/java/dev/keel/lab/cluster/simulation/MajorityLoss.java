@@ -17,20 +17,19 @@ import dev.keel.lab.cluster.simulation.faults.RunLog;
 import dev.keel.lab.cluster.traffic.RandomChoices;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.segment.Segment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
  * A run's last act, which goes beyond the one lost disk that the history's promises allow: two of a
  * segment's replicas are lost for good. A group must still change generation and commit, and the
- * operator must be able to revive the range, or to delete its topic.
+ * operator must be able to revive the range, or to delete its topic, after recovering any Raft
+ * group that the same disks held.
  */
 final class MajorityLoss {
   /** What the operator does about it. */
@@ -75,10 +74,12 @@ final class MajorityLoss {
     this.random = new RandomChoices(cluster.world().random());
   }
 
-  /** Does nothing where the loss would also cost a Raft group, or the cluster, its majority. */
-  void play() {
-    if (currentMap().serving().size() < 5) {
-      return;
+  /**
+   * Says whether it lost the disks, which it does not where the cluster would lose its majority.
+   */
+  boolean play() {
+    if (currentStatus().view().map().serving().size() < 5) {
+      return false;
     }
     cluster.createTopic(TOPIC);
     cluster.publish(TOPIC, "a1");
@@ -86,19 +87,31 @@ final class MajorityLoss {
     expect(List.of("a1"), member);
     Cursor saved = cluster.read(TOPIC, Start.EARLIEST).cursor();
 
+    ClusterMap map =
+        cluster
+            .awaitStatus(
+                status ->
+                    status.isServing()
+                        && status.view().map().replicaSets().values().stream()
+                            .allMatch(replicaSet -> replicaSet.move() == null))
+            .view()
+            .map();
     Segment segment = cluster.describe(TOPIC).ranges().getFirst();
     List<DiskId> replicas = random.some(3, segment.placement().replicas());
     List<DiskId> lost = replicas.subList(0, 2);
-    if (!groupsWithoutMajority(lost).isEmpty()) {
-      return;
-    }
-    // A writer is never behind.
+    List<VnodeId> leaderless = RaftRecovery.groupsWithoutMajority(map, lost);
+    // A writer is never behind. What a Raft group's last replica may lack has scripted tests.
     Victim victim =
         random.any(
-            lost.contains(segment.placement().writer())
+            lost.contains(segment.placement().writer()) && leaderless.isEmpty()
                 ? List.of(Victim.values())
                 : List.of(Victim.ACTIVE, Victim.SEALED));
-    lose(lost, cluster.withDisk(replicas.getLast()), victim);
+    List<SimBroker> brokers = lost.stream().map(cluster::withDisk).toList();
+    lose(brokers, cluster.withDisk(replicas.getLast()), victim);
+    if (!leaderless.isEmpty()) {
+      new RaftRecovery(cluster, runLog).recover(leaderless, brokers);
+    }
+    cluster.awaitStatus(status -> lost.stream().noneMatch(status.view().map()::isServing));
     if (victim.isSurvivorBehind()) {
       cluster.awaitAnswer(
           () -> admin.describeTopic(TOPIC),
@@ -107,10 +120,11 @@ final class MajorityLoss {
     }
     cluster.await(member.leave());
     remedy(victim, join(), saved);
+    currentStatus().offlineTopics().forEach(this::revive);
+    return true;
   }
 
-  private void lose(List<DiskId> disks, SimBroker survivor, Victim victim) {
-    List<SimBroker> lost = disks.stream().map(cluster::withDisk).toList();
+  private void lose(List<SimBroker> lost, SimBroker survivor, Victim victim) {
     runLog.note("lose " + lost + " for good, from a segment that is " + victim);
     runLog.count("majority_losses", victim, 1);
     if (victim.isSurvivorBehind()) {
@@ -125,7 +139,6 @@ final class MajorityLoss {
     if (victim.isSurvivorBehind()) {
       survivor.start();
     }
-    cluster.awaitStatus(status -> disks.stream().noneMatch(status.view().map()::isServing));
   }
 
   private void remedy(Victim victim, GroupConsumer member, Cursor saved) {
@@ -139,7 +152,7 @@ final class MajorityLoss {
         cluster.await(admin.deleteTopic(TOPIC));
         return;
       }
-      cluster.await(admin.reviveTopic(TOPIC));
+      revive(TOPIC);
     }
     cluster.publish(TOPIC, "a3");
     List<String> rest =
@@ -154,21 +167,19 @@ final class MajorityLoss {
     }
   }
 
-  private List<VnodeId> groupsWithoutMajority(List<DiskId> lost) {
-    return currentMap().replicaSets().entrySet().stream()
-        .filter(group -> !outlives(group.getValue(), lost))
-        .map(Map.Entry::getKey)
-        .toList();
+  /** Its writer may have sealed the range by itself since it was listed. */
+  private void revive(String topic) {
+    try {
+      cluster.await(admin.reviveTopic(topic));
+    } catch (KeelException e) {
+      if (e.code() != ErrorCode.CONFLICT || !cluster.describe(topic).offline().isEmpty()) {
+        throw e;
+      }
+    }
   }
 
-  private static boolean outlives(ReplicaSet replicaSet, List<DiskId> lost) {
-    return replicaSet.move() == null
-        && 2 * replicaSet.disks().stream().filter(lost::contains).count()
-            < replicaSet.disks().size();
-  }
-
-  private ClusterMap currentMap() {
-    return cluster.awaitStatus(ClusterStatus::isServing).view().map();
+  private ClusterStatus currentStatus() {
+    return cluster.awaitStatus(ClusterStatus::isServing);
   }
 
   private GroupConsumer join() {

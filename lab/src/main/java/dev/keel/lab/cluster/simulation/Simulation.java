@@ -189,7 +189,9 @@ public final class Simulation {
       audited.checkAfter("the loss of a zone");
       checkCopies(cluster);
     }
-    new MajorityLoss(cluster, runLog).play();
+    if (new MajorityLoss(cluster, runLog).play()) {
+      audited.checkAfter("the loss of two disks");
+    }
   }
 
   private void countStorageCases(SimBroker broker) {

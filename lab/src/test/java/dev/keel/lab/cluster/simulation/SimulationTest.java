@@ -36,6 +36,7 @@ class SimulationTest {
         .containsKeys(names("fault_cases", FaultCase.values()))
         .containsKeys(names("topic_changes", RandomTopicChanges.Told.values()))
         .containsKeys(names("majority_losses", MajorityLoss.Victim.values()))
+        .containsKeys(names("recoveries", RaftRecovery.Recovered.VNODE))
         .containsKeys(names("drains", DrainEnd.values()))
         .containsKeys(names("remedies", MajorityLoss.Remedy.values()))
         .containsKeys(names("zone_losses", ZoneLoss.During.values()))
