@@ -16,7 +16,7 @@ acknowledging records that no reader can find. A follower was told only a segmen
 
 [The guarantees](../../docs/guarantees.md#after-a-vnodes-recovery) list what is given up. The leader holds one topic's list of copies at a time, and chains it in one turn, which has not been tried with very long histories.
 
-**Test:** `LostVnodeTest` is the first reproduction. `StaleSurvivorTest` has survivors that lack rolls, splits, topics, settings, deletions, commits and a vnode's split. `RecoveryLossesTest` has all three lost, gaps, and brokers that return.
+**Test:** `LostVnodeTest` is the first reproduction. `StaleSurvivorTest` has survivors that lack rolls, splits, topics, settings, deletions, commits and a vnode's split. `RecoveryLossesTest` has all three lost, a loss during a move, gaps, and brokers that return.
 `RecoveryUnderLoadTest` cuts power in the middle, `SegmentChainTest` has copies that disagree, and `LostDisksIT.lostVnodes` follows the manual.
 
 **Cost:** each copy stores a descriptor of about 100 bytes and its topic's name, which a segment's first append carries. A change of settings, and the expiry of an idle range's last segment, cost a flush on each replica of a range.

@@ -154,9 +154,17 @@ final class VnodeRecoveryPlanner {
                 .isEmpty());
   }
 
-  /** A replica that was being added may have little of the log, so it is the last choice. */
+  /**
+   * A move can leave two. The last leader has the most of the log, and a newcomer may have little.
+   */
   private Optional<DiskId> survivorOf(Vnode vnode) {
-    return Stream.concat(vnode.replicas().stream(), hostsOf(vnode))
+    Stream<DiskId> leader =
+        lastLeaderOf(vnode.id())
+            .map(LeaderHint::leader)
+            .filter(disk -> vnode.replicaSet().incarnationOf(disk).isPresent())
+            .stream();
+    return Stream.of(leader, vnode.replicas().stream(), hostsOf(vnode))
+        .flatMap(Function.identity())
         .filter(disk -> !view.isGone(disk))
         .findFirst();
   }

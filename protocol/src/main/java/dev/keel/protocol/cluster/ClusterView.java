@@ -39,15 +39,20 @@ public record ClusterView(
     return !map.isServing(disk) && !isUp(disk);
   }
 
-  /** Those of which most replicas are {@link #isGone gone}. */
+  /**
+   * Those of which most replicas are {@link #isGone gone}, before a move or after it. A move needs
+   * both majorities, and one that could be called off would have been long before its newcomer was
+   * lost.
+   */
   public List<VnodeId> vnodesWithoutMajority() {
     return map.ring().vnodes().stream()
-        .filter(
-            vnode ->
-                2 * vnode.replicas().stream().filter(this::isGone).count()
-                    > vnode.replicas().size())
+        .filter(vnode -> areMostGone(vnode.replicaSet()) || areMostGone(vnode.replicaSet().moved()))
         .map(Vnode::id)
         .toList();
+  }
+
+  private boolean areMostGone(ReplicaSet set) {
+    return 2 * set.disks().stream().filter(this::isGone).count() > set.replicas().size();
   }
 
   public boolean isSuspected(DiskId disk) {

@@ -3,6 +3,11 @@ package dev.keel.lab.cluster.scenario.recovery;
 import static dev.keel.lab.cluster.scenario.recovery.DoomedVnode.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.broker.raft.log.RaftConfiguration;
+import dev.keel.broker.raft.log.RaftEntryPayload;
+import dev.keel.broker.raft.log.RaftLogRecord;
+import dev.keel.broker.raft.message.RaftEnvelope;
+import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.client.GroupConsumer;
 import dev.keel.client.Reader;
 import dev.keel.client.Start;
@@ -12,6 +17,7 @@ import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.VnodeRecoveryPlan;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.GroupDescription;
@@ -27,9 +33,11 @@ import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.GroupRequest;
+import dev.keel.protocol.wire.Notice;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +70,36 @@ class RecoveryLossesTest {
     cluster.runFor(Duration.ofSeconds(5));
     assertThat(cluster.awaitFailure(vnode.recoveries().carryOut(plan)).message())
         .contains("nothing to recover");
+  }
+
+  /** Two of the three replicas in the map are left, but a quorum needs two of the new three too. */
+  @Test
+  void aVnodeThatLosesItsNewcomerAndOneMoreInAJointConfigurationIsRecovered() {
+    var joint = new CompletableFuture<RaftConfiguration>();
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              if (Frame.CODEC.decode(sent.frame()) instanceof Notice.Raft raft
+                  && raft.group().equals(vnode.id)
+                  && RaftEnvelope.CODEC.decode(raft.message()).message()
+                      instanceof RaftRpc.AppendEntries append) {
+                for (RaftLogRecord.Entry entry : append.entries()) {
+                  if (entry.payload() instanceof RaftEntryPayload.MembershipChange change
+                      && change.after().isJoint()) {
+                    joint.complete(change.after());
+                  }
+                }
+              }
+            });
+    var unused = cluster.admin().drains().drain(vnode.survivor.id().toString());
+    DiskId newcomer = cluster.await(joint).joining().getFirst().disk();
+    vnode.lose(List.of(cluster.withDisk(newcomer), vnode.doomed.getLast()));
+    assertThat(cluster.await(cluster.admin().clusterStatus()).isServing()).isFalse();
+
+    cluster.await(vnode.beginRecovery());
+
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1");
   }
 
   @Test
