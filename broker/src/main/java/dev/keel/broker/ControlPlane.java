@@ -10,6 +10,7 @@ import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.broker.limits.RequestWaits;
 import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.liveness.PeerWatcher;
+import dev.keel.broker.liveness.QuorumGate;
 import dev.keel.broker.monitoring.BrokerMetrics;
 import dev.keel.broker.monitoring.PeerEventLog;
 import dev.keel.broker.monitoring.VnodeEventLog;
@@ -19,6 +20,7 @@ import dev.keel.broker.root.RootReplica;
 import dev.keel.broker.root.RootWitness;
 import dev.keel.broker.vnode.ControlContext;
 import dev.keel.broker.vnode.VnodeHost;
+import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.BrokerCondition;
 import dev.keel.protocol.cluster.BrokerId;
@@ -75,6 +77,7 @@ final class ControlPlane implements RpcHandler {
   private final BrokerMetrics metrics;
   private final Membership membership;
   private final PeerWatcher watcher;
+  private final QuorumGate quorumGate;
   private final RaftHost raft;
   private final VnodeRouter router;
   private final RootReplica root;
@@ -123,6 +126,7 @@ final class ControlPlane implements RpcHandler {
             peers::timeoutDoublings,
             metadata.minBytesBetweenSnapshots());
     this.router = new VnodeRouter(loop, peers, retries);
+    this.quorumGate = new QuorumGate(membership.majorityProof(), peers);
     this.watcher = new PeerWatcher(self, peers);
     this.root = new RootReplica(loop, membership, raft, router, lostAfter);
     this.vnodes =
@@ -262,6 +266,7 @@ final class ControlPlane implements RpcHandler {
   private void handle(Request<?> request, Consumer<Notice> reply, Callback<?> done) {
     switch (request) {
       case ClusterRequest<?> aboutCluster -> handle(aboutCluster, done);
+      case Request.Echo echo -> echo.replyTo(done).ok(Done.DONE);
       case Request<?> early when view == null -> done.fail(Failure.notLeader(null));
       case VnodeRequest<?> unserved when view().inMinority() && !unserved.isServedInMinority() ->
           done.fail(Failure.MINORITY);
@@ -269,6 +274,8 @@ final class ControlPlane implements RpcHandler {
           when !unserved.isServedInMinority()
               && membership.majorityProof().hasExpired(loop.nanoTime()) ->
           done.fail(MajorityProof.EXPIRED);
+      case GroupRequest<?> aboutGroup when !aboutGroup.isServedInMinority() ->
+          quorumGate.pass(done, () -> vnodes.handle(aboutGroup, reply, done));
       case VnodeRequest<?> forLeader -> vnodes.handle(forLeader, reply, done);
       case FindLeader find -> vnodes.findLeader(find, find.replyTo(done));
       case MoveReplica outdated when !rootWitness.admits(outdated) ->

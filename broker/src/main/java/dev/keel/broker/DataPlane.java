@@ -9,6 +9,7 @@ import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.broker.limits.RequestWaits;
 import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.liveness.PeerWatcher;
+import dev.keel.broker.liveness.QuorumGate;
 import dev.keel.broker.liveness.health.DataLoopStatus;
 import dev.keel.broker.monitoring.TrafficMetrics;
 import dev.keel.broker.segment.CopyAuditor;
@@ -75,6 +76,7 @@ final class DataPlane implements RpcHandler {
 
   private final Loop loop;
   private final MajorityProof proof;
+  private final QuorumGate quorumGate;
   private final TrafficMetrics traffic;
   private final DiskIdentity identity;
   private final RpcHandler control;
@@ -116,6 +118,7 @@ final class DataPlane implements RpcHandler {
         new ConnectionPool(loop, network, Plane.CONTROL, identity.disk(), watermarks, directory);
     this.loop = loop;
     this.proof = proof;
+    this.quorumGate = new QuorumGate(proof, peers);
     this.traffic = traffic;
     this.identity = identity;
     this.control = control;
@@ -197,7 +200,9 @@ final class DataPlane implements RpcHandler {
   @Override
   public <R> void handle(ServerConnection caller, Request<R> request, Callback<R> reply) {
     Callback<R> done = request instanceof Produce ? traffic.produce.time(loop, reply) : reply;
-    if (!(request instanceof DataRequest<R> aboutRecords)) {
+    if (request instanceof Request.Echo echo) {
+      echo.replyTo(done).ok(Done.DONE);
+    } else if (!(request instanceof DataRequest<R> aboutRecords)) {
       control.handle(caller, request, done);
     } else if (view == null) {
       done.fail(STARTING);
@@ -207,6 +212,9 @@ final class DataPlane implements RpcHandler {
       done.fail(Failure.MINORITY);
     } else if (request instanceof Produce && proof.hasExpired(loop.nanoTime())) {
       done.fail(MajorityProof.EXPIRED);
+    } else if (request instanceof Produce) {
+      ClusterMap map = view.map();
+      quorumGate.pass(done, () -> serve(caller, aboutRecords, map, done));
     } else {
       loadAndServe(caller, aboutRecords, view.map(), done);
     }

@@ -4,6 +4,7 @@ import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import java.time.Duration;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time until which this broker may rely on not being in a minority. The control loop extends
@@ -23,6 +24,17 @@ public final class MajorityProof {
 
   /** Empty while no proof is needed. */
   private volatile OptionalLong expiryNanos = OptionalLong.empty();
+
+  /** Null unless the roster is so small that each request can wait for it. */
+  private volatile QuorumGate.@Nullable Quorum quorumToAsk;
+
+  QuorumGate.@Nullable Quorum quorumToAsk() {
+    return quorumToAsk;
+  }
+
+  void setQuorumToAsk(QuorumGate.@Nullable Quorum quorum) {
+    quorumToAsk = quorum;
+  }
 
   /** Any loop of this broker may ask. */
   public boolean hasExpired(long nowNanos) {

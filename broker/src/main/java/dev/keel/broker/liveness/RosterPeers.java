@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RosterPeers {
   private final MemberList members;
+  private final BrokerId self;
   private final ClusterMapStore saved;
   private final MembershipCache<Long> alive;
   private final MembershipCache<Boolean> quorumAlive;
@@ -28,6 +29,7 @@ public final class RosterPeers {
 
   public RosterPeers(MemberList members, ClusterMapStore saved) {
     this.members = members;
+    this.self = members.self().broker().id();
     this.saved = saved;
     this.alive = new MembershipCache<>(members, saved, () -> (long) aliveNames().size());
     this.quorumAlive = new MembershipCache<>(members, saved, () -> isQuorum(aliveNames()));
@@ -100,6 +102,12 @@ public final class RosterPeers {
         .toList();
   }
 
+  /** {@link #isQuorum} as it is now, for other loops too. There must be a cluster. */
+  QuorumGate.Quorum quorum() {
+    ClusterMap map = Objects.requireNonNull(saved.current());
+    return new QuorumGate.Quorum(others(), others -> isQuorumOf(map.roster(), map, others));
+  }
+
   public @Nullable ClusterId cluster() {
     return saved.cluster();
   }
@@ -141,7 +149,7 @@ public final class RosterPeers {
   }
 
   private boolean isSelf(Broker entry) {
-    return entry.id().equals(members.self().broker().id());
+    return entry.id().equals(self);
   }
 
   private List<Broker> roster() {

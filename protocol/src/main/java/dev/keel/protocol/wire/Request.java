@@ -37,6 +37,7 @@ public sealed interface Request<R>
         Request.RecoverRoot,
         Request.SurveyRoot,
         Request.RecoverVnode,
+        Request.Echo,
         Request.Relay,
         Request.Heartbeat {
   /**
@@ -58,6 +59,10 @@ public sealed interface Request<R>
   @Tag(2)
   record MoveReplica(VnodeId group, ReplicaMove move)
       implements Request<ReplicaMove.Report>, BetweenBrokers {}
+
+  /** Shows that a broker can be reached. Either plane answers it at once. */
+  @Tag(60)
+  record Echo() implements Request<Done>, BetweenBrokers {}
 
   @Tag(3)
   record InspectRoot() implements Request<RootStatus> {}

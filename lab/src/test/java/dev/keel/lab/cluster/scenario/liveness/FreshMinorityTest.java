@@ -12,17 +12,16 @@ import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A writer and one of its followers are cut off from the three other brokers. */
+/** A writer and one of its followers are cut off from the other brokers. */
 class FreshMinorityTest {
-  private final SimCluster cluster = new SimCluster(1, 5, StorageSettings.DEFAULT);
-
-  /** Five seconds after the cut is the control. */
+  /** With eleven brokers, five seconds after the cut is the control. */
   @ParameterizedTest
-  @ValueSource(ints = {5_000, 100})
-  @ExpectedToFail(bug = 83, with = "a produce to two brokers of five", cases = 2)
-  void itRefusesRecords(int millisAfterTheCut) {
+  @CsvSource({"5, 5000", "5, 100", "5, 0", "11, 5000", "11, 100"})
+  @ExpectedToFail(bug = 83, with = "a produce to two brokers", cases = 5)
+  void itRefusesRecords(int brokers, int millisAfterTheCut) {
+    var cluster = new SimCluster(1, brokers, StorageSettings.DEFAULT);
     Segment segment = cluster.createTopic("arrivals").ranges().getFirst();
     cluster.publish("arrivals", "a1");
     RawClient probe = new RawClient(cluster);
@@ -42,6 +41,6 @@ class FreshMinorityTest {
     var answer = probe.produce(segment, 0, 1, "a2");
     cluster.runUntil(answer::isDone);
 
-    assertThat(answer).as("a produce to two brokers of five").isCompletedExceptionally();
+    assertThat(answer).as("a produce to two brokers").isCompletedExceptionally();
   }
 }

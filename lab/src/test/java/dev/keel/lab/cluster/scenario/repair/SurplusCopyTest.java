@@ -101,7 +101,12 @@ class SurplusCopyTest {
     if (acknowledged == 1) {
       publishToAll("a1");
     }
-    cluster.isolate(writer);
+    // A writer takes a record only while it reaches most brokers.
+    cluster.addBroker();
+    cluster.runFor(Duration.ofSeconds(2));
+    var followers =
+        segment.placement().followers().stream().map(disk -> cluster.withDisk(disk).machine());
+    cluster.world().partition(List.of(writer.machine()), followers.toList());
     var unused = probe.produce(segment, 0, 1, "a2");
     cluster.runFor(Duration.ofMillis(100));
     assertThat(holds(writer, segment, acknowledged)).isTrue();
@@ -226,7 +231,9 @@ class SurplusCopyTest {
   private void lose(SimBroker broker) {
     broker.machine().kill();
     cluster.awaitStatus(
-        status -> status.view().map().roster().size() == 3 && status.underReplicated() == 0);
+        status ->
+            status.view().map().roster().size() == cluster.brokers().size() - 1
+                && status.underReplicated() == 0);
   }
 
   /** Long enough for the vnodes to forget a disk that is off the roster. */
