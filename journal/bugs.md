@@ -47,7 +47,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [40](bugs/40-unmounted-volumes.md) | Two brokers that started once on unmounted volumes left a vnode dead, though every disk returned | fixed |
 | [41](bugs/41-elections-without-commits.md) | Elections that committed nothing filled the Raft log, and the broker then crashed at every start | fixed |
 | [42](bugs/42-dropped-promotion.md) | A dropped promotion and one lost disk left a vnode without a leader for good | fixed |
-| [43](bugs/43-lost-vnode.md) | Two lost disks destroy a vnode, so records with three intact copies can never be read | **open** |
+| [43](bugs/43-lost-vnode.md) | Two lost disks destroyed a vnode, so records with three intact copies could never be read | fixed |
 | [44](bugs/44-lost-sealed-segment.md) | A sealed segment with no whole copy blocked its keys for good | fixed |
 | [45](bugs/45-offline-range-stops-groups.md) | An offline range stopped whole groups, and its topic could not be deleted | fixed |
 | [46](bugs/46-long-scan-fetch.md) | A member behind a gateway never got past a long history of other keys | fixed |
@@ -105,34 +105,53 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [99](bugs/99-small-deletion-frees-nothing.md) | Deleting a small topic freed nothing on a full disk | fixed |
 | [100](bugs/100-reserve-of-zeros.md) | The reserve held no space on a file system that compresses | fixed |
 | [101](bugs/101-long-lists.md) | Floods of requests with 250,000 suspects or heartbeats locked other tenants out | fixed |
-| [102](bugs/102-batch-in-flight-stored-again.md) | A Kafka batch in flight when one of its ranges fails is stored in part, and again if the producer renumbers it | **open** |
+| [102](bugs/102-batch-in-flight-stored-again.md) | A Kafka batch whose outcome was unknown was stored again when the producer renumbered it | fixed |
 | [103](bugs/103-overlong-utf8.md) | HTTP took overlong UTF-8, and stored other bytes than were sent | fixed |
-| [104](bugs/104-commit-from-the-future.md) | A program that writes Keel's frames can commit a cursor from the future | **open** |
-| [105](bugs/105-lag-of-keys-with-no-records.md) | A group that has committed every record can have a lag above zero | **open** |
+| [104](bugs/104-commit-from-the-future.md) | A program that writes Keel's frames could commit a cursor from the future | fixed |
+| [105](bugs/105-lag-of-keys-with-no-records.md) | A group that had committed every record could have a lag above zero | fixed |
 | [106](bugs/106-snapshot-of-an-old-group.md) | A new replica of an old Raft group stalled its broker's control thread for seconds | fixed |
 | [107](bugs/107-stalled-root-shrink.md) | A shrink of the root that could not be made was never called off, so the root was never repaired | fixed |
 | [108](bugs/108-colliding-kafka-topics.md) | One Kafka request whose topic names had one hash code would stop the Kafka listener for over ten minutes | fixed |
 | [109](bugs/109-rollback-without-a-witness.md) | A restored disk whose only witness is down lets a seal leave out acknowledged records | **open** |
-| [110](bugs/110-restore-under-wrong-clocks.md) | After a restore under a majority of wrong clocks, a saved cursor skips new records | **open** |
+| [110](bugs/110-restore-under-wrong-clocks.md) | After a restore under a majority of wrong clocks, a saved cursor skips new records | fixed |
 | [111](bugs/111-too-large-renumbers.md) | Python and Node stored records twice if a request was too large after a smaller one had gone unanswered | fixed |
 | [112](bugs/112-a-timeout-for-each-part.md) | In an outage, a Python or Node producer took a whole timeout for every few records | fixed |
 | [113](bugs/113-empty-page-before-the-end.md) | A Java reader's poll came back empty before it had reached the end | fixed |
-| [114](bugs/114-resent-records-in-a-tail.md) | A listed tail may end with records that their producer resent, and `republish` stores those twice | **open** |
+| [114](bugs/114-resent-records-in-a-tail.md) | A listed tail may end with records that their producer resent, and `republish` stores those twice | fixed |
 | [115](bugs/115-damage-inside-a-tail.md) | Damage inside an orphaned tail hid the intact records behind it | fixed |
-| [116](bugs/116-tail-of-the-last-second.md) | A tail is dropped unreported if its holder crashed within a second of the rolled-back writes | **open** |
+| [116](bugs/116-tail-of-the-last-second.md) | A tail is dropped unreported if its holder crashed within a second of the rolled-back writes | fixed |
 | [117](bugs/117-sound-brokers-stop-at-a-cold-start.md) | At a cold start, a minority of old copies made every sound broker stop and ask to be emptied | fixed |
 | [118](bugs/118-small-gains-first.md) | A full broker rewrote its oldest files for a few bytes each, before those that a large deletion had emptied | fixed |
 | [119](bugs/119-larger-side-in-doubt.md) | On a slow network, the larger side of a nearly even split took itself for a minority for over ten seconds | fixed |
-| [120](bugs/120-revoked-token-still-describes.md) | A broker that is cut off goes on describing the cluster to a token that was revoked meanwhile | **open** |
-| [121](bugs/121-one-tenant-uses-up-joins.md) | One token's flood of joins has other tenants' joins refused | **open** |
+| [120](bugs/120-revoked-token-still-describes.md) | A broker that was cut off went on describing the cluster to a token that was revoked meanwhile | fixed |
+| [121](bugs/121-one-tenant-uses-up-joins.md) | One token's flood of joins had other tenants' joins refused | fixed |
 | [122](bugs/122-silence-raises-the-floor.md) | A named producer that was silent for two hours could no longer be repeated from its start | fixed |
 | [123](bugs/123-late-claim.md) | A late copy of a producer's claim stopped its name in a topic that had been made again | fixed |
 | [124](bugs/124-flood-of-listings.md) | A flood of requests for all topics stalled a broker's gateways | fixed |
-| [125](bugs/125-node-0-flips.md) | After a cut, librdkafka went back and forth between healthy listeners, and waited up to 9 s | **open** |
+| [125](bugs/125-node-0-flips.md) | After a cut, librdkafka went back and forth between healthy listeners, and waited up to 9 s | fixed |
 | [126](bugs/126-join-flood.md) | A flood of joins with large cursors exhausted the brokers' heaps | fixed |
 | [127](bugs/127-restore-and-a-running-name.md) | After a restore of all brokers, a named producer that kept running vouched for the records that were taken away | fixed |
 | [128](bugs/128-bare-majority-loses-one-more.md) | With nearly half of the brokers down, the loss of one more left a minority serving after 5 s | fixed |
-| [129](bugs/129-budget-below-use.md) | After a cluster has shrunk, a vnode's groups can be over their budget, and then no member can be replaced | **open** |
+| [129](bugs/129-budget-below-use.md) | After a cluster had shrunk, a vnode's groups could be over their budget, and then no member could be replaced | fixed |
+| [130](bugs/130-lost-root.md) | A root that had lost its majority for good could not be rebuilt | fixed |
+| [131](bugs/131-kafka-producer-after-a-restore.md) | After a restore of all brokers, a Kafka producer that kept running was told to retry for ever | fixed |
+| [132](bugs/132-many-headers-called-malformed.md) | A Kafka record with over 1,000 headers was called malformed | fixed |
+| [133](bugs/133-kafka-producer-after-a-restore.md) | After a restore of all brokers, an idempotent Kafka producer was refused until its delivery timeout | fixed |
+| [134](bugs/134-suspended-member.md) | Python's and Node's members handed out records after a suspension of their machine | fixed |
+| [135](bugs/135-false-after-an-unknown-commit.md) | Python's and Node's commit said that records would come again, though an earlier commit may have covered them | fixed |
+| [136](bugs/136-shared-producer-replaced.md) | After 50,000 topic names, a gRPC stream's unnamed records could overtake each other | fixed |
+| [137](bugs/137-listeners-differ-in-partitions.md) | Kafka listeners with different `--kafka-partitions` let a key's records overtake each other | fixed |
+| [138](bugs/138-seal-uses-up-the-reserve.md) | A seal's copy used up a full broker's reserve, so that no topic on it could be deleted | fixed |
+| [139](bugs/139-healthy-range-behind-an-offline-one.md) | When two brokers died, a member's healthy range waited 10 s behind one that had gone offline | fixed |
+| [140](bugs/140-init-forgotten-at-a-restart.md) | Seeds that had agreed to one init forgot that at a restart, and could form a second cluster | fixed |
+| [141](bugs/141-newcomer-out-of-reach.md) | A move waited for ever if its newcomer was fit by gossip but out of the leader's reach | fixed |
+| [142](bugs/142-client-outlives-the-root.md) | A client that outlived every replica of the root never found the root again | fixed |
+| [143](bugs/143-no-cluster-yet.md) | A broker that was still joining told clients that there was no cluster, and to initialize one | fixed |
+| [144](bugs/144-roster-shrinks-during-a-count.md) | A broker stayed in a minority for ever if the roster shrank while it was counting | fixed |
+| [145](bugs/145-history-outside-every-budget.md) | A vnode's sealed segments could exhaust its replicas' heaps, and again at each start | fixed |
+| [146](bugs/146-copy-from-before-the-map.md) | A disk that was restored to before its first cluster map was never set aside, and nothing was rebuilt | fixed |
+| [147](bugs/147-python-member-on-a-slowed-link.md) | A Python member whose link turned slow was expelled at every large batch | fixed |
+| [157](bugs/157-reserve-drained-in-tiny-steps.md) | A write that kept failing for space drained the reserve in tiny steps, each with an fsync | fixed |
 
 ## Before the numbered list
 
