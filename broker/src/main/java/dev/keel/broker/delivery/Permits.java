@@ -1,8 +1,8 @@
 package dev.keel.broker.delivery;
 
+import dev.keel.broker.segment.StallDetector;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.runtime.Loop;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -36,7 +36,7 @@ final class Permits {
     }
 
     boolean isValid() {
-      return grantedAt == groupPermits.revocations && !hasStalled();
+      return grantedAt == groupPermits.revocations && !stalls.hasStalled();
     }
 
     void request() {
@@ -55,24 +55,11 @@ final class Permits {
     }
   }
 
-  private static final Duration TICK = Duration.ofSeconds(1);
-  private static final long STALL_NANOS = Duration.ofSeconds(5).toNanos();
-
   private final Map<GroupName, GroupPermits> byGroup = new HashMap<>();
-  private final Loop loop;
-  private long lastTickNanos;
+  private final StallDetector stalls;
 
   Permits(Loop loop) {
-    this.loop = loop;
-    this.lastTickNanos = loop.nanoTime();
-    loop.every(
-        TICK,
-        () -> {
-          if (hasStalled()) {
-            dropAll();
-          }
-          lastTickNanos = loop.nanoTime();
-        });
+    this.stalls = new StallDetector(loop, this::dropAll);
   }
 
   Permit open(GroupName group) {
@@ -96,9 +83,5 @@ final class Permits {
    */
   void dropAll() {
     byGroup.keySet().forEach(this::drop);
-  }
-
-  private boolean hasStalled() {
-    return loop.nanoTime() - lastTickNanos >= STALL_NANOS;
   }
 }

@@ -235,6 +235,9 @@ final class SegmentWriter implements SegmentTail {
 
   /** Commits as far as the quorum allows, and acknowledges the requests up to there. */
   void advance() {
+    if (owner.hasStalled()) {
+      abandon();
+    }
     if (closed) {
       return;
     }

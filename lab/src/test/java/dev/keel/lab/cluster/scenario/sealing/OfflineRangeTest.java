@@ -32,9 +32,12 @@ import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
+import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -248,6 +251,37 @@ class OfflineRangeTest {
       cluster.await(admin.discardOrphans(tail));
     }
     assertThat(cluster.awaitStatus(ClusterStatus::isServing).orphanedTails()).isEmpty();
+  }
+
+  /** In the second run the machines are suspended, so their clocks stand still too. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedToFail(bug = 148, with = "acknowledged", cases = 2)
+  void aWriterThatWasOnlyFrozenAcknowledgesNothingWhenItWakes(boolean suspended) {
+    cluster.publish(topic, "a1");
+    RawClient stale = new RawClient(cluster);
+    cluster.await(stale.produce(segment, 0, 1, "a2"));
+    List<Machine> frozen = doomed.stream().map(SimBroker::machine).toList();
+    frozen.forEach(Machine::pause);
+    // Neither the survivor nor the topic's leader can tell it of the seal.
+    cluster
+        .world()
+        .partition(frozen, List.of(survivor.machine(), cluster.leaderFor(topic).machine()));
+    frozen.forEach(machine -> machine.clock().runAt(suspended ? 0 : 1));
+    awaitOffline();
+    cluster.await(admin.reviveTopic(topic));
+
+    frozen.forEach(machine -> machine.clock().runAt(1));
+    frozen.forEach(Machine::resume);
+    List<CompletableFuture<?>> attempts = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      attempts.add(stale.produce(segment, 1, 2, "a3"));
+      cluster.runFor(Duration.ofMillis(20));
+    }
+
+    assertThat(attempts)
+        .as("acknowledged")
+        .noneMatch(each -> each.isDone() && !each.isCompletedExceptionally());
   }
 
   @Test
