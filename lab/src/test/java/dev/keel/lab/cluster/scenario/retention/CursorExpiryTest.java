@@ -1,6 +1,7 @@
 package dev.keel.lab.cluster.scenario.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.keel.client.GroupConsumer;
 import dev.keel.client.Start;
@@ -17,6 +18,7 @@ import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.TopicId;
+import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.Collections;
@@ -74,7 +76,23 @@ class CursorExpiryTest {
 
   @Test
   void aSegmentThatNoReplicaCanReadIsDroppedAfterAMinute() {
+    dropUnreadSegment(new SimCluster(6, 9, StorageSettings.DEFAULT));
+  }
+
+  /** Its control is {@link #aGroupThatCommittedEveryRecordOfAParentSegmentReadsOn}. */
+  @Test
+  @ExpectedToFail(bug = 150, with = "Retention has deleted")
+  void keysThatHadNoRecordInItHaveNotExpired() {
     SimCluster large = new SimCluster(6, 9, StorageSettings.DEFAULT);
+    String topic = dropUnreadSegment(large);
+    StepFunction leftIsRead =
+        StepFunction.over(KeyRange.ALL.halves().getFirst(), 1).max(StepFunction.ZERO);
+    Cursor cursor = new DecodedCursor(Map.of(large.describe(topic).id(), leftIsRead), null);
+
+    assertThatNoException().isThrownBy(() -> large.readValues(topic, Start.from(cursor)));
+  }
+
+  private static String dropUnreadSegment(SimCluster large) {
     List<DiskId> root = large.await(large.admin().view()).map().replicasOf(VnodeId.ROOT);
     String topic =
         IntStream.range(0, 100)
@@ -102,6 +120,7 @@ class CursorExpiryTest {
     assertThat(large.describe(topic).sealedSegments()).isOne();
     large.runFor(Duration.ofSeconds(40));
     assertThat(large.describe(topic).sealedSegments()).isZero();
+    return topic;
   }
 
   private static List<DiskId> segmentReplicas(SimCluster cluster, String topic) {

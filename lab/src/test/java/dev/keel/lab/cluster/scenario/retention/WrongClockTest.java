@@ -9,6 +9,7 @@ import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.simulator.Clock;
+import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -77,6 +78,25 @@ class WrongClockTest {
     cluster.runFor(Duration.ofSeconds(20));
 
     assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).isEmpty();
+  }
+
+  /** The first run is the control. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  @ExpectedToFail(bug = 149, with = "the young records", cases = 2)
+  void twoClocksThatAreAheadTogetherDeleteNothing(int wrong) {
+    keepFor(A_WEEK);
+    publishAndSplit("a1");
+    cluster.runFor(Duration.ofSeconds(3));
+
+    for (int broker = 0; broker < wrong; broker++) {
+      clockOf(broker).jump(Duration.ofDays(8));
+    }
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST))
+        .as("the young records")
+        .containsExactly("a1");
   }
 
   @Test

@@ -1,0 +1,70 @@
+package dev.keel.lab.cluster.scenario.disks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.client.Producer;
+import dev.keel.client.ProducerOptions;
+import dev.keel.client.Start;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimClient;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.simulator.testing.ExpectedToFail;
+import dev.keel.storage.StorageSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Between the backup and the restore, a named producer deals with one broker only. */
+class UnheardRestoreTest {
+  private final SimCluster cluster = new SimCluster(1, 3, StorageSettings.SMALL);
+
+  /** The first run is the control, in which that broker returns and tells the producer. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @ExpectedToFail(bug = 151, with = "the stored records", cases = 2)
+  void itDoesNotVouchForWhatWasTakenBack(boolean brokerReturns) {
+    SimClient host = cluster.newClient();
+    Producer survivor = host.keel().producer(ProducerOptions.DEFAULT.named("feed", 0));
+    List<String> topics = IntStream.range(0, 12).mapToObj(i -> "topic-" + i).toList();
+    for (String each : topics) {
+      cluster.createTopic(each);
+      cluster.await(survivor.send(each, "a", "a0"));
+    }
+    host.machine().pause();
+    Backup backup = Backup.of(cluster);
+    topics.forEach(each -> cluster.publish(each, "b0"));
+    cluster.runFor(Duration.ofSeconds(30));
+    String topic =
+        topics.stream()
+            .filter(each -> cluster.writerOf(each).equals(cluster.leaderFor(each)))
+            .findFirst()
+            .orElseThrow();
+    SimBroker known = cluster.writerOf(topic);
+    cluster
+        .world()
+        .partition(
+            List.of(host.machine()),
+            cluster.othersThan(known).stream().map(SimBroker::machine).toList());
+    host.machine().resume();
+    cluster.await(survivor.send(topic, "a", "a1"));
+
+    backup.restore();
+    if (!brokerReturns) {
+      known.machine().kill();
+    }
+    cluster.world().heal();
+    cluster.runFor(Duration.ofSeconds(30));
+    survivor.close();
+    cluster.runFor(Duration.ofSeconds(10));
+    Producer successor =
+        cluster.newClient().keel().producer(ProducerOptions.DEFAULT.named("feed", 0));
+    cluster.await(successor.send(topic, "a", "a0"));
+    cluster.await(successor.send(topic, "a", "a1"));
+
+    assertThat(cluster.readValues(topic, Start.EARLIEST))
+        .as("the stored records")
+        .containsExactly("a0", "a1");
+  }
+}
