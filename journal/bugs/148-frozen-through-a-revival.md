@@ -4,7 +4,7 @@
 
 **Cause:** a revival ends a segment without fencing a majority. A writer gave up its segments when it was cut off, but not when it had stood still.
 
-**Fix, for a frozen process:** a writer whose loop has stalled for 5 s abandons its segments before it acknowledges anything (`StallDetector`), as it [drops its permits](32-permit-after-a-revival.md).
+**Fix, for a frozen process:** a writer whose loop has stalled for 5 s abandons its segments before it acknowledges anything (`DataLoopStalls`), as it [drops its permits](32-permit-after-a-revival.md).
 
 **Open:** for suspended machines, whose clocks stand still too. The two wake with the very state and clocks that they would have if no time had passed, and a majority must then go on without the third replica.
 Only asking the vnode before each such acknowledgment could tell, and that was not built. The operator's word that they are off is false in this case, and the records are kept as an orphaned tail.

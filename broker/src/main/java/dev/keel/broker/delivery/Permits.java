@@ -1,6 +1,6 @@
 package dev.keel.broker.delivery;
 
-import dev.keel.broker.segment.StallDetector;
+import dev.keel.broker.segment.DataLoopStalls;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.runtime.Loop;
 import java.util.HashMap;
@@ -56,10 +56,10 @@ final class Permits {
   }
 
   private final Map<GroupName, GroupPermits> byGroup = new HashMap<>();
-  private final StallDetector stalls;
+  private final DataLoopStalls stalls;
 
   Permits(Loop loop) {
-    this.stalls = new StallDetector(loop, this::dropAll);
+    this.stalls = new DataLoopStalls(loop, this::dropAll);
   }
 
   Permit open(GroupName group) {

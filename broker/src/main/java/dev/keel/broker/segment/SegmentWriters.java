@@ -37,7 +37,7 @@ public final class SegmentWriters implements ConnectionPool.Listener {
   private final RepairRateLimiter followerDropLimiter;
   private final AnnouncementTimer announcementTimer;
   private final TimestampClock clock;
-  private final StallDetector stalls;
+  private final DataLoopStalls stalls;
   private long uncommittedBytes;
 
   public SegmentWriters(DataContext context) {
@@ -50,7 +50,7 @@ public final class SegmentWriters implements ConnectionPool.Listener {
     this.followerDropLimiter = new RepairRateLimiter(context.loop());
     this.announcementTimer = new AnnouncementTimer(context.loop());
     this.clock = new TimestampClock(context.loop(), context.self(), context.peers());
-    this.stalls = new StallDetector(context.loop(), () -> abandonAll(writer -> true));
+    this.stalls = new DataLoopStalls(context.loop(), () -> abandonAll(writer -> true));
     context.peers().listen(this);
   }
 
@@ -187,6 +187,8 @@ public final class SegmentWriters implements ConnectionPool.Listener {
   /** After a stall its segments may have been revived, and no record there may be acknowledged. */
   boolean hasStalled() {
     return stalls.hasStalled();
+  }
+
   /** Abandons the segments whose vnodes have since been recovered, and may not know them. */
   public void abandonPredatingRecovery() {
     Ring ring = context.router().ring();

@@ -7,14 +7,14 @@ import java.time.Duration;
  * Notices that its loop has stood still for so long that an operator may have taken the broker for
  * lost, and revived its ranges.
  */
-public final class StallDetector {
+public final class DataLoopStalls {
   private static final Duration TICK = Duration.ofSeconds(1);
   private static final long STALL_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Loop loop;
   private long lastTickNanos;
 
-  public StallDetector(Loop loop, Runnable onStall) {
+  public DataLoopStalls(Loop loop, Runnable onStall) {
     this.loop = loop;
     this.lastTickNanos = loop.nanoTime();
     loop.every(
