@@ -29,6 +29,8 @@ final class InFlightWindow {
   /** What a batch costs a broker, however little it holds. */
   private static final int OVERHEAD_BYTES = 1 << 10;
 
+  private static final Duration CONGESTED_FOR = Duration.ofSeconds(3);
+
   private static final Duration SLOW_RESPONSE = Duration.ofSeconds(1);
 
   /**
@@ -45,6 +47,8 @@ final class InFlightWindow {
   private long windowBytes = INITIAL_WINDOW_BYTES;
   private long inFlightBytes;
   private long halvings;
+  private boolean everRefused;
+  private long refusedNanos;
   private int refusals;
   private boolean paused;
 
@@ -81,6 +85,11 @@ final class InFlightWindow {
                 sending.request();
               }
             });
+  }
+
+  /** Whether the broker has refused nothing as overloaded for a while. */
+  boolean isUncongested() {
+    return !everRefused || session.loop().nanoTime() - refusedNanos > CONGESTED_FOR.toNanos();
   }
 
   private void sendReady() {
@@ -129,11 +138,14 @@ final class InFlightWindow {
 
   private void halve() {
     halvings++;
+
     windowBytes = Math.max(Math.min(windowBytes, inFlightBytes) / 2, MIN_WINDOW_BYTES);
   }
 
   private void pause() {
     paused = true;
+    everRefused = true;
+    refusedNanos = session.loop().nanoTime();
     session
         .retries()
         .after(

@@ -28,13 +28,22 @@ import org.jspecify.annotations.Nullable;
  * order.
  */
 final class ProducePipeline {
-  private static final int MAX_BATCHES_IN_FLIGHT = 12;
+  private static final int MAX_BATCHES_IN_FLIGHT = 8;
+
+  /**
+   * Small records should wait and form larger batches. Large batches gain nothing by waiting,
+   * unless the broker is overloaded.
+   */
+  private static final int MAX_LARGE_BATCHES_IN_FLIGHT = 12;
+
+  private static final int LARGE_BATCH_BYTES = 128 << 10;
   private static final int PACKING_BYTES = 12;
   private static final Failure RANGE_MERGED =
       Failure.refused(ErrorCode.MOVED, "The range has been merged.");
 
   private static final class InFlightBatch {
     final List<PendingRecord> records = new ArrayList<>();
+    boolean isLarge;
     @Nullable Result<Produce.Appended> result;
   }
 
@@ -129,13 +138,18 @@ final class ProducePipeline {
     } while (!unsent.isEmpty()
         && bytes + unsent.getFirst().size <= maxBytes
         && unsent.getFirst().triedThrough == triedThrough);
+    batch.isLarge = bytes >= LARGE_BATCH_BYTES;
     inFlight.add(batch);
     inFlightWindow.send(pack(batch.records, bytes, previous), result -> answered(batch, result));
     enqueueIfReady();
   }
 
   private boolean maySend() {
-    return firstFailure == null && !unsent.isEmpty() && inFlight.size() < MAX_BATCHES_IN_FLIGHT;
+    boolean large =
+        !inFlight.isEmpty() && inFlight.getLast().isLarge && inFlightWindow.isUncongested();
+    return firstFailure == null
+        && !unsent.isEmpty()
+        && inFlight.size() < (large ? MAX_LARGE_BATCHES_IN_FLIGHT : MAX_BATCHES_IN_FLIGHT);
   }
 
   private void enqueueIfReady() {
