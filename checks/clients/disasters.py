@@ -56,9 +56,17 @@ class Disasters:
             self.clients.launch(f"{role}{len(self.clients.roles)}", role)
 
     def two_disks(self, _, seconds):
-        """Two replicas of a range are lost for good. The topics are revived, and two empty brokers take their places."""
+        self.lose_for_good(self.sharing_a_range(), seconds, recover=False)
+
+    def lost_vnode(self, turn, seconds):
+        """The two share the topic's vnode, or the one that has the most groups."""
+        vnodes = self.cluster.http(0, "GET", "/v1/cluster")["vnodes"]
+        replicas = max(vnodes, key=lambda vnode: vnode[["topics", "groups"][turn % 2]])["replicas"]
+        self.lose_for_good([int(name[1:]) for name in self.dice.sample(replicas, 2)], seconds, recover=True)
+
+    def lose_for_good(self, pair, seconds, recover):
+        """The operator recovers the vnodes and revives the topics. Then two empty brokers take the places."""
         cluster = self.cluster
-        pair = self.sharing_a_range()
         with self.disturbing():
             began = time.monotonic()
             for broker in pair:
@@ -69,12 +77,18 @@ class Disasters:
             if cluster.http(survivor, "POST", f"/v1/topics/{TOPIC}/revive", {"acceptLoss": True}).get("revived"):
                 self.complaints.append("A topic was revived before its replicas were lost.")
             time.sleep(LOST_AFTER + 3)
+            if recover:
+                self.insist("cluster", "recover", "vnodes", "--accept-loss")
             for topic in self.topics:
-                if cluster.http(survivor, "GET", f"/v1/topics/{topic}").get("offline") or topic == TOPIC:
+                if cluster.http(survivor, "GET", f"/v1/topics/{topic}").get("offline") or (topic == TOPIC and not recover):
                     self.insist("topic", "revive", topic, "--accept-loss")
             time.sleep(seconds)
             for broker in pair:
                 cluster.launch(broker)
+            cluster.settle()
+            # A recovery lists whatever does not fit. Discarding that excuses no missing record.
+            for tail in cluster.http(survivor, "GET", "/v1/cluster")["orphanedTails"] if recover else ():
+                self.insist("orphans", "discard", tail["name"])
             self.await_clean("two lost disks")
 
     def sharing_a_range(self):

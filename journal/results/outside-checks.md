@@ -42,6 +42,14 @@ Its kernel has no `netem`, so the slow links are narrow and queued, but not long
 | 2e3c831e | `clients --brokers 5 --vnodes 2`; load 52, 47 | 310807 | 3: outage, two_disks, restore | 216,056 records stored | **Failed, by the tool's fault**: it revived a topic that had no offline range. Nothing was stored twice. Reported only: a subscriber waited 9.1 s (bug 139) |
 | 2e3c831e | `clients --seconds 45 --clients java,python,node`; load 35, 33 | 310808 | 1: slow_link, at 256 kbit/s | 65,918 records | None by the rules of then. Python's members were expelled five times ([bug 147](../bugs/147-python-member-on-a-slowed-link.md)), which is now a breach |
 | b0a2fa12 | `outside --seconds 240 --brokers 5 --pace 0.5 --faults …`; load 131, 78 | 310505 | 20: minority 2; ambush, blackout, clone, congested, failing_disk, flap, full, isolate, namesake, old_disk, one_way, power_cut, rolling_wipe, same_directory, slow_link, swap, tangle, wipe | 66,057 calls, 97,287 records | None by the rules. 6.7 s after a fault's end. Reported only: a minority took a write 1.2 s after its cut (bug 83) |
+| cf918c06 | `outside --seconds 100 --brokers 3 --pace 0.4 --faults old_ambush --plant`; load 70, 106 | 310306 | 7: old_ambush 4; kill_all, lossy, wake_alone | 21,541 calls, 28,603 records | None. All 46 planted breaches were caught |
+| cf918c06 | `clients --secure --target 2`; load 70, 96 | 310810 | 7: revoke, kill, cut, reset, slow_link, new_token, rotate | 437,056 records, 8,618 hostile requests | **Failed.** A Python member was expelled on a slow link (bug 147). The revoked token got nothing |
+| cf918c06 | `outside --seconds 200 --brokers 3 --pace 0.5 --faults …`; load 102, 97 | 310307 | 18: lossy 2; ambush, blackout, clone, failing_disk, flap, full, isolate, kill_all, minority, old_ambush, old_disk, pause, power_cut, swap, term, wipe | 47,574 calls, 54,489 records | None. 2.1 s after a fault's end |
+| cf918c06 | `clients --brokers 5 --vnodes 2`; load 96, 109 | 310811 | 3: restore, outage, two_disks | 195,400 records stored | None. Reported only: a subscriber waited 9.0 s (like bug 139) |
+| cf918c06 | `clients --random 20`; load 94, 83 | 310812 | 20 of kill, cut, isolate, two, blips, reset and member | 315,021 records, 27,179 commits | None; no `--target` was given. librdkafka waited 4.9 s at a kill and 6.5 s at the resets |
+| a5e21c15 | `clients --brokers 5`; load 106, 99 | 310813 | 4: 2 each of restore, lost_vnode | 356,606 records stored | **Failed** twice, with no wrong answer. After the recovery the status listed a tail of 29 records, which it had not listed after the restore; the tool now discards such tails. The HTTP producer never got past its resend, as in the next row. Kafka's producers went on after the restores |
+| a5e21c15 | `clients --brokers 5`; load 100, 105 | 310814 | 4: 2 each of kill, lost_vnode | 188,580 records stored | **Failed.** The HTTP producer never got past its resend. After a recovery that is told `CONFLICT`, as the guarantees say, and the driver did not know to go on |
+| a5e21c15 | `clients --brokers 5`, with that driver mended; load 90, 45 | 310815 | 1: lost_vnode | 71,451 records stored | None. Clients waited up to 24.6 s, of which 13 s were before the command |
 
 Two runs were meant to fail, to show that the new faults and rules can. `checks/clients/test_history.py` plants a breach of each new rule of the history.
 
