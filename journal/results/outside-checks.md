@@ -48,8 +48,9 @@ Its kernel has no `netem`, so the slow links are narrow and queued, but not long
 | cf918c06 | `clients --brokers 5 --vnodes 2`; load 96, 109 | 310811 | 3: restore, outage, two_disks | 195,400 records stored | None. Reported only: a subscriber waited 9.0 s (like bug 139) |
 | cf918c06 | `clients --random 20`; load 94, 83 | 310812 | 20 of kill, cut, isolate, two, blips, reset and member | 315,021 records, 27,179 commits | None; no `--target` was given. librdkafka waited 4.9 s at a kill and 6.5 s at the resets |
 | a5e21c15 | `clients --brokers 5`; load 106, 99 | 310813 | 4: 2 each of restore, lost_vnode | 356,606 records stored | **Failed** twice, with no wrong answer. After the recovery the status listed a tail of 29 records, which it had not listed after the restore; the tool now discards such tails. The HTTP producer never got past its resend, as in the next row. Kafka's producers went on after the restores |
-| a5e21c15 | `clients --brokers 5`; load 100, 105 | 310814 | 4: 2 each of kill, lost_vnode | 188,580 records stored | **Failed.** The HTTP producer never got past its resend. After a recovery that is told `CONFLICT`, as the guarantees say, and the driver did not know to go on |
-| a5e21c15 | `clients --brokers 5`, with that driver mended; load 90, 45 | 310815 | 1: lost_vnode | 71,451 records stored | None. Clients waited up to 24.6 s, of which 13 s were before the command |
+| a5e21c15 | `clients --brokers 5`; load 82, 105 | 310814 | 4: 2 each of kill, lost_vnode | 188,580 records stored | **Failed.** The HTTP producer never got past its resend. After a recovery that is told `CONFLICT`, as the guarantees say, and the driver did not know to go on |
+| a5e21c15 | `clients --brokers 5`, with that driver mended; load 92, 45 | 310815 | 1: lost_vnode | 71,451 records stored | None. Clients waited up to 24.6 s, of which 13 s were before the command |
+| a5e21c15 | `clients --target 2`; load 34, 58 | 310816 | 9: pause, cut and isolate, each of each broker | 237,982 records, 32,189 commits | **Failed** on T1, with no wrong answer. At a pause and an isolation librdkafka waited 3.5 and 4.1 s, and Kafka's producer 3.8 and 3.5 (bug 78). At cuts they waited at most 1.6 s, as did all other clients |
 
 Two runs were meant to fail, to show that the new faults and rules can. `checks/clients/test_history.py` plants a breach of each new rule of the history.
 
