@@ -30,7 +30,7 @@ public final class JournalReplay {
   private long lastUsedFile;
 
   /** Where the last group begins in the file that is being read. */
-  private int lastGroupOffset;
+  private long lastGroupOffset;
 
   private JournalReplay(Disk disk, JournalFileStart from, Consumer<ReplayedUnit> onUnit) {
     this.disk = disk;
@@ -62,39 +62,38 @@ public final class JournalReplay {
   private void readFile(long number) {
     String name = FileKind.JOURNAL.fileName(number);
     try (DiskFile file = disk.open(name)) {
-
       long salt = FileKind.JOURNAL.readHeader(file, name);
-      ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(file.size()));
-      file.read(0, bytes);
+      // A file has no upper size: it grows for as long as no other can be made.
+      var window = new FileWindow(file);
       var start = new JournalFileStart(number, nextUnit);
-      int end =
-          UnknownFormatException.whileDecoding(name, () -> readUnits(start, bytes.flip(), salt));
-      for (int offset = end; offset < bytes.limit(); offset++) {
-        Optional<JournalUnitHeader> beyond = JournalUnitHeader.find(bytes, offset, salt);
-        if (beyond.isPresent() && beyond.get().flushedUnits() > nextUnit) {
-          throw new DamageException(name, "is damaged at byte " + end);
-        }
+      long end = UnknownFormatException.whileDecoding(name, () -> readUnits(start, window, salt));
+      if (hasProofOfFlushBeyond(end, window, salt)) {
+        throw new DamageException(name, "is damaged at byte " + end);
       }
       // The last group may be only in the page cache, yet it will be taken as durable. If its
       // flush failed, the kernel holds those pages to be clean, so they must be written again.
-      file.write(lastGroupOffset, bytes.slice(lastGroupOffset, end - lastGroupOffset));
+      for (long offset = lastGroupOffset; offset < end; offset += FileWindow.BYTES) {
+        int length = (int) Math.min(FileWindow.BYTES, end - offset);
+        file.write(offset, window.from(offset, length).limit(length));
+      }
       file.flush();
     }
   }
 
   /** Returns the offset after the last whole unit. */
-  private int readUnits(JournalFileStart file, ByteBuffer bytes, long salt) {
-    int offset = FileKind.HEADER_BYTES;
+  private long readUnits(JournalFileStart file, FileWindow window, long salt) {
+    long offset = FileKind.HEADER_BYTES;
     lastGroupOffset = offset;
     while (true) {
-      JournalUnitHeader header = JournalUnitHeader.find(bytes, offset, salt).orElse(null);
+      JournalUnitHeader header =
+          JournalUnitHeader.find(window.from(offset, JournalUnitHeader.BYTES), 0, salt)
+              .orElse(null);
       if (header == null) {
         return offset;
       }
       requireUnits(header.number());
-      ByteBuffer body =
-          ChunkReader.find(bytes, offset + JournalUnitHeader.BYTES, header.bodyBytes())
-              .orElse(null);
+      ByteBuffer rest = window.from(offset + JournalUnitHeader.BYTES, header.bodyBytes());
+      ByteBuffer body = ChunkReader.find(rest, 0, header.bodyBytes()).orElse(null);
       if (body == null || body.getLong() != JournalUnitHeader.bodySalt(salt)) {
         return offset;
       }
@@ -106,6 +105,22 @@ public final class JournalReplay {
       lastUsedFile = file.number();
       offset += JournalUnitHeader.BYTES + header.bodyBytes();
     }
+  }
+
+  /** Whether some later unit says that the one at {@code end} had been flushed. */
+  private boolean hasProofOfFlushBeyond(long end, FileWindow window, long salt) {
+    for (long offset = end; offset + JournalUnitHeader.BYTES <= window.fileBytes(); ) {
+      ByteBuffer bytes = window.from(offset, JournalUnitHeader.BYTES);
+      int places = Math.max(1, bytes.limit() - JournalUnitHeader.BYTES + 1);
+      for (int at = 0; at < places; at++) {
+        Optional<JournalUnitHeader> beyond = JournalUnitHeader.find(bytes, at, salt);
+        if (beyond.isPresent() && beyond.get().flushedUnits() > nextUnit) {
+          return true;
+        }
+      }
+      offset += places;
+    }
+    return false;
   }
 
   private void requireUnits(long flushedUnits) {
