@@ -75,9 +75,9 @@ record Checkpoint(
     };
   }
 
-  /** Checks that the checkpoint which was last written is still there, and whole. */
+  /** Checks that the checkpoint which was last written is still there, and whole on the device. */
   static void verify(Disk disk) {
-    try (DiskFile file = disk.open(NAME)) {
+    try (DiskFile file = disk.openUncached(NAME)) {
       var unused = FileKind.CHECKPOINT.readHeader(file, NAME);
       var unusedBody = ChunkReader.readBody(file, NAME);
     }

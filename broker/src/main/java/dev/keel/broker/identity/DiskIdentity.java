@@ -111,7 +111,7 @@ public record DiskIdentity(
   }
 
   public static boolean isIntactOn(Disk directory) {
-    return FILE.readIfIntact(directory).isPresent();
+    return FILE.isIntactOnDevice(directory);
   }
 
   /** The identity of the next boot, which has found {@code units} in the journal. */

@@ -4,6 +4,7 @@ import dev.keel.common.Bytes;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
+import dev.keel.storage.format.ChunkReader;
 import dev.keel.storage.format.DamageException;
 import dev.keel.storage.format.UnknownFormatException;
 import java.nio.ByteBuffer;
@@ -30,6 +31,20 @@ record SingleRecordFile<T>(String name, int version, Codec<T> codec) {
       return read(disk);
     } catch (DamageException damaged) {
       return Optional.empty();
+    }
+  }
+
+  /** Whether it would be read after a reboot, whatever the page cache holds now. */
+  boolean isIntactOnDevice(Disk disk) {
+    if (!disk.exists(name)) {
+      return false;
+    }
+    try (DiskFile file = disk.openUncached(name)) {
+      ByteBuffer room = ByteBuffer.allocate(Math.toIntExact(file.size()));
+      var unused = decode(Bytes.wrap(ChunkReader.readUnchecked(file, name, 0, room).array()));
+      return true;
+    } catch (DamageException damaged) {
+      return false;
     }
   }
 

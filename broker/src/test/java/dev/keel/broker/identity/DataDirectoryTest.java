@@ -9,6 +9,8 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFile;
+import dev.keel.runtime.ForwardingDisk;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
 import dev.keel.storage.format.DamageException;
@@ -32,6 +34,24 @@ class DataDirectoryTest {
 
     assertThat(second.disk()).isEqualTo(first.disk());
     assertThat(second.boot().value()).isGreaterThan(first.boot().value());
+  }
+
+  @Test
+  void theIdentityIsScrubbedOnTheDeviceAndNotInThePageCache() {
+    start(0);
+    Disk cached =
+        new ForwardingDisk(disk) {
+          @Override
+          public DiskFile open(String name) {
+            return super.open("cached-" + name);
+          }
+        };
+    disk.replace("cached-identity", disk.readAll("identity").orElseThrow());
+    assertThat(DiskIdentity.isIntactOn(cached)).isTrue();
+
+    machine.drive().flipBit("identity", 10);
+
+    assertThat(DiskIdentity.isIntactOn(cached)).isFalse();
   }
 
   @Test

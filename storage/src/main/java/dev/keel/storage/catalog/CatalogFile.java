@@ -10,6 +10,7 @@ import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.DamageException;
 import dev.keel.storage.format.FileKind;
 import dev.keel.storage.format.MirroredFile;
+import dev.keel.storage.format.SequentialChunkReader;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
@@ -29,6 +30,7 @@ import java.util.stream.Stream;
  */
 public final class CatalogFile {
   private static final int TRAILER_BYTES = Long.BYTES + ChunkWriter.CHECKSUM_BYTES;
+  private static final int READ_AHEAD_BYTES = 256 << 10;
 
   private record Footer(CatalogBlockIndex index, int rows, AppendSpan span) {}
 
@@ -167,8 +169,14 @@ public final class CatalogFile {
     file.verify(
         (copy, name) -> {
           var unused = readFooter(copy, name, number());
-          IntStream.range(0, footer.index().blocks())
-              .forEach(block -> readBlock(copy, name, block));
+          var chunks =
+              new SequentialChunkReader(copy, name, Math.clamp(copy.size(), 0, READ_AHEAD_BYTES));
+          CatalogBlockIndex index = footer.index();
+          for (int block = 0; block < index.blocks(); block++) {
+            int offset = index.offset(block);
+            var unusedRows =
+                chunks.read(offset, index.offset(block + 1) - offset, () -> Long.MAX_VALUE);
+          }
         });
   }
 

@@ -60,26 +60,26 @@ public record MirroredFile(Disk disk, FileKind kind, long number) {
     }
   }
 
-  /** Reads both copies, and throws if either is damaged. */
+  /** Reads both copies from the device, and throws if either is damaged. */
   public void verify(BiConsumer<DiskFile, String> reading) {
     for (String name : names()) {
-      var unused =
-          read(
-              name,
-              (file, same) -> {
-                reading.accept(file, name);
-                return name;
-              });
+      try (DiskFile file = disk.openUncached(existing(name))) {
+        reading.accept(file, name);
+      }
     }
   }
 
   private <T> T read(String name, BiFunction<DiskFile, String, T> reading) {
+    try (DiskFile file = disk.open(existing(name))) {
+      return reading.apply(file, name);
+    }
+  }
+
+  private String existing(String name) {
     if (!disk.exists(name)) {
       throw new DamageException(name, "is missing");
     }
-    try (DiskFile file = disk.open(name)) {
-      return reading.apply(file, name);
-    }
+    return name;
   }
 
   private static DiskFile writingToBoth(DiskFile first, DiskFile second) {
