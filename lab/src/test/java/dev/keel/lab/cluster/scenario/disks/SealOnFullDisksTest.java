@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A writer alone has a batch that is larger than its full followers' reserves. */
 class SealOnFullDisksTest {
@@ -53,6 +54,34 @@ class SealOnFullDisksTest {
 
     assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1", "a2");
     assertThat(cluster.awaitStatus(ClusterStatus::isServing).orphanedTails()).isEmpty();
+    cluster.await(cluster.admin().deleteTopic(TOPIC));
+  }
+
+  /** The two that answer cannot know whether the third had the batch, and here it had. */
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void withOneReplicaAwayTheSealWaitsAndCutsNothingOff(long seed) {
+    SimCluster cluster = new SimCluster(seed);
+    cluster.createTopic(TOPIC);
+    SimBroker writer = cluster.writerOf(TOPIC);
+    SimBroker full = cluster.othersThan(writer).getFirst();
+    SimBroker away = cluster.othersThan(writer).getLast();
+    cluster.publish(TOPIC, "a1");
+    full.machine().kill();
+    String large = "a" + Incompressible.text(300_000);
+    cluster.publish(TOPIC, large);
+    cluster.brokers().forEach(broker -> broker.machine().cutPower());
+
+    full.machine().drive().limitTo(full.machine().drive().usedBytes());
+    full.start();
+    writer.start();
+    cluster.runFor(Duration.ofSeconds(10));
+    var unused = cluster.client().read(TOPIC, Start.EARLIEST);
+    cluster.runFor(Duration.ofSeconds(30));
+    away.start();
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1", large);
     cluster.await(cluster.admin().deleteTopic(TOPIC));
   }
 }
