@@ -45,9 +45,8 @@ of an 80 MB topic was found within a second, and the file was gone after ten.
 
 ## Limits
 
-- A record is lost if every replica that holds it is damaged there. For a bad root that means the
-  whole file, though its blocks may be sound: they do not name their segment.
-- The scrub reads through the page cache. Rot beneath a cached page shows only once the page is dropped.
+- A record is lost if every replica that holds it is damaged there. If a root and [its mirror](bugs/159-damaged-root-hides-a-file.md) are both gone, that means the
+  whole run, though its blocks may be sound: they do not name their segment.
 - Within one file the scrub starts from the top, so a broker that never runs for the four minutes that
   the largest takes will not reach its end.
 - Damage to the journal or the checkpoint that a restart meets first costs the whole disk.

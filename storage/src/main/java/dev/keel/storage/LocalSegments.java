@@ -201,10 +201,7 @@ final class LocalSegments {
       done.ok(inMemory.get());
     } else {
       List<SortedRun> runs = fileSet.runsDuring(version.extentReaching(timestampMillis));
-      readThreadPool.search(
-          reader -> reader.seek(runs, id, timestampMillis).or(() -> inMemory),
-          // A search steps over damage, which may have hidden an earlier record than it found.
-          found -> done.complete(isCurrent(id) ? found : Result.failed(ReadThreadPool.DAMAGED)));
+      readThreadPool.search(reader -> reader.seek(runs, id, timestampMillis, inMemory), done);
     }
   }
 
@@ -237,10 +234,9 @@ final class LocalSegments {
                     reader.seek(
                         files.runsDuring(version.extentReaching(timestampMillis)),
                         version.idIn(segment),
-                        timestampMillis)),
-        (version, found) ->
-            done.complete(
-                isCurrent(version.idIn(segment)) ? found : Result.failed(ReadThreadPool.DAMAGED)),
+                        timestampMillis,
+                        Optional.empty())),
+        (version, found) -> done.complete(found),
         done);
   }
 

@@ -49,7 +49,8 @@ class DamageTest {
       drive.flipBit(file, offset);
       fixture.cutPowerAndRestart();
       List<Batch> served = fixture.readOn(FIRST, 0);
-      assertThat(served).hasSizeLessThan(12).isEqualTo(batches.subList(0, served.size()));
+      assertThat(served).isEqualTo(batches.subList(0, served.size()));
+      assertThat(served.size() == 12 || fixture.isDamaged(FIRST)).isTrue();
       drive.restore(sound);
     }
   }
@@ -187,6 +188,22 @@ class DamageTest {
     List<Result<Long>> answers = new ArrayList<>();
 
     fixture.segments().seek(FIRST, 1, answers::add);
+    fixture.idle();
+
+    assertThat(answers).singleElement().isInstanceOf(Result.Failed.class);
+  }
+
+  /** The copy may have been surplus, so that its segment lives on with the record passed over. */
+  @Test
+  void norIfTheCopyIsDeletedMeanwhile() {
+    fixture.fill(List.of(FIRST), 5, 20_000);
+    fixture.idle();
+    fixture.lose(fixture.files(FileKind.SORTED).get(1));
+    fixture.cutPowerAndRestart();
+    List<Result<Long>> answers = new ArrayList<>();
+
+    fixture.segments().seek(FIRST, 1, answers::add);
+    fixture.segments().delete(FIRST);
     fixture.idle();
 
     assertThat(answers).singleElement().isInstanceOf(Result.Failed.class);

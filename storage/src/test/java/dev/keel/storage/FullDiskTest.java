@@ -224,6 +224,8 @@ class FullDiskTest {
     fixture.cutPowerAndRestart();
     fixture.idle();
     List<String> files = fixture.files(FileKind.SORTED);
+    // A deleted journal file that the power cut brought back would be space to spare.
+    fixture.machine.disk().flushDirectory();
     fixture.machine.cutPower();
     drive.truncate("reserve", FIXED_RESERVE_BYTES);
     fixture.fillToTheLastByte();

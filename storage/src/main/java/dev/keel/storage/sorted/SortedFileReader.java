@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the runs of one sorted file. A damaged part is reported when it is met, with the versions
- * that the index says may have records there, and then counts as empty.
+ * that the index says may have records there, and then counts as empty, unless it is the header or
+ * one of the two copies of a root.
  */
 final class SortedFileReader implements AutoCloseable {
   /**
@@ -106,6 +107,21 @@ final class SortedFileReader implements AutoCloseable {
     }
   }
 
+  /** Checks what follows a run's root, which no search reads while the root is sound. */
+  void verifyMirror(SortedRun run) {
+    long padding = run.rootOffset() + run.rootLength();
+    var unused =
+        attempt(
+            run,
+            () -> {
+              var unusedZeros =
+                  ChunkReader.read(file, name, padding, (int) (run.mirrorOffset() - padding));
+              return readIndex(run.mirrorOffset(), run.rootLength());
+            },
+            CopyVersionId.LOWEST,
+            CopyVersionId.HIGHEST);
+  }
+
   @Override
   public void close() {
     file.close();
@@ -121,6 +137,7 @@ final class SortedFileReader implements AutoCloseable {
             run.rootOffset(),
             absent ->
                 attempt(run, () -> readRoot(run), CopyVersionId.LOWEST, CopyVersionId.HIGHEST)
+                    .or(() -> salvageRoot(run))
                     .orElse(null));
     return root != null ? root : List.of();
   }
@@ -130,6 +147,23 @@ final class SortedFileReader implements AutoCloseable {
       throw new DamageException(name, "holds the contents of another");
     }
     return readIndex(run.rootOffset(), run.rootLength());
+  }
+
+  /** A run whose header or root is damaged can still be read, and its copies repaired from it. */
+  private Optional<List<IndexEntry>> salvageRoot(SortedRun run) {
+    if (ifIntact(() -> FileKind.SORTED.readHeader(file, name)).orElse(number) != number) {
+      return Optional.empty();
+    }
+    return ifIntact(() -> readIndex(run.rootOffset(), run.rootLength()))
+        .or(() -> ifIntact(() -> readIndex(run.mirrorOffset(), run.rootLength())));
+  }
+
+  private static <T> Optional<T> ifIntact(Supplier<T> reading) {
+    try {
+      return Optional.of(reading.get());
+    } catch (DamageException reportedAlready) {
+      return Optional.empty();
+    }
   }
 
   private <T> Optional<T> attempt(

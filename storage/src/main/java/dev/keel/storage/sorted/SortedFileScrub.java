@@ -66,6 +66,7 @@ public final class SortedFileScrub implements ScrubPass {
         runs.addAll(file.runs());
         unreadBytes = file.bytes();
       } else if (iterator == null) {
+        opened.verifyMirror(runs.element());
         iterator = opened.scan(runs.remove(), bytes / WINDOWS_PER_STEP);
       } else if (iterator.hasBlock()) {
         IndexEntry block = iterator.block();

@@ -22,11 +22,16 @@ public final class SortedFileSetReader {
   private final int maxOpenFiles;
   private final Consumer<DamagedRegion> onDamage;
   private final SequencedMap<Long, SortedFileReader> open = new LinkedHashMap<>();
+  private boolean metDamage;
 
   public SortedFileSetReader(
       Disk disk, SortedFileSettings settings, Consumer<DamagedRegion> onDamage) {
     this.disk = disk;
-    this.onDamage = onDamage;
+    this.onDamage =
+        damage -> {
+          metDamage = true;
+          onDamage.accept(damage);
+        };
     this.maxOpenFiles = settings.openFiles();
   }
 
@@ -46,15 +51,22 @@ public final class SortedFileSetReader {
     return Optional.of(collector.batches()).filter(batches -> !batches.isEmpty());
   }
 
-  /** The position of the first batch in these runs with at least this timestamp. */
-  public Optional<Long> seek(List<SortedRun> runs, CopyVersionId versionId, long timestampMillis) {
+  /**
+   * The position of the first batch in these runs with at least this timestamp, or else {@code
+   * later}. Empty if the search stepped over damage, which may have hidden an earlier batch.
+   */
+  public Optional<Long> seek(
+      List<SortedRun> runs, CopyVersionId versionId, long timestampMillis, Optional<Long> later) {
+    metDamage = false;
     Predicate<IndexEntry> test =
         orBeyond(versionId, block -> block.lastTimestampMillis() >= timestampMillis);
     return locate(runs, versionId, test).stream()
         .flatMap(place -> place.iterator().batches().stream())
         .filter(batch -> batch.timestampMillis() >= timestampMillis)
         .map(Batch::position)
-        .findFirst();
+        .findFirst()
+        .or(() -> later)
+        .filter(position -> !metDamage);
   }
 
   public void close(SortedFile file) {

@@ -111,12 +111,15 @@ final class SortedFileWriter {
     endBlock();
     endPage();
     IndexEntry top = writeIndex(root);
+    padToNextPage();
+    IndexEntry mirror = writeIndex(root);
     out.flush();
     file.close();
     if (startOffset == 0) {
       disk.flushDirectory();
     }
-    var run = new SortedRun(number, span, top.offset(), top.length(), retainedFile);
+    var run =
+        new SortedRun(number, span, top.offset(), top.length(), mirror.offset(), retainedFile);
     boolean mergedInPlace = startOffset > 0 && tier > 0;
     return Optional.of(
         new SortedFile(tier, bytes, shortBlockBytes, mergedInPlace, false, List.of(run)));
@@ -168,6 +171,13 @@ final class SortedFileWriter {
       root.add(writeIndex(page));
       page.clear();
     }
+  }
+
+  /** Writes a chunk of zeros, so that one bad sector cannot hit what lies on both its sides. */
+  private void padToNextPage() {
+    int zeros = Math.floorMod(-out.offset() - ChunkWriter.CHECKSUM_BYTES, settings.pageBytes());
+    out.put(ByteBuffer.allocate(zeros), 0, zeros);
+    out.endChunk();
   }
 
   private IndexEntry writeIndex(List<IndexEntry> indexEntries) {

@@ -11,23 +11,26 @@ import java.util.Optional;
  * broker's appends. A sorted file holds one or more.
  *
  * @param file the number of its sorted file
+ * @param mirrorOffset where the root is stored again, in other pages of the device
  */
 public record SortedRun(
     long file,
     AppendSpan span,
     long rootOffset,
     int rootLength,
+    long mirrorOffset,
     Optional<RetainedJournalFile> retainedFile) {
 
-  /** The offset after its last byte, since the index's root is written last. */
+  /** The offset after its last byte, since the root's mirror is written last. */
   long endOffset() {
-    return rootOffset + rootLength;
+    return mirrorOffset + rootLength;
   }
 
   void put(ChunkWriter out) {
     span.put(out);
     Varint.put(out, rootOffset);
     Varint.put(out, rootLength);
+    Varint.put(out, mirrorOffset - rootOffset);
     out.putByte(retainedFile.isPresent() ? 1 : 0);
     retainedFile.ifPresent(
         kept -> {
@@ -37,11 +40,14 @@ public record SortedRun(
   }
 
   static SortedRun get(long file, ByteBuffer in) {
+    AppendSpan span = AppendSpan.get(in);
+    long rootOffset = Varint.get(in);
     return new SortedRun(
         file,
-        AppendSpan.get(in),
-        Varint.get(in),
+        span,
+        rootOffset,
         Varint.getInt(in),
+        rootOffset + Varint.get(in),
         in.get() == 1
             ? Optional.of(new RetainedJournalFile(Varint.get(in), Varint.get(in)))
             : Optional.empty());
