@@ -33,7 +33,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionStream {
   /** {@code begun} completes, and never fails, once the batch has been sent or refused. */
-  record Progress(CompletableFuture<?> begun, CompletableFuture<Done> acknowledged) {}
+  record Progress(CompletableFuture<?> begun, CompletableFuture<Done> acknowledged) {
+    static Progress refused(CompletableFuture<?> turn, Failure why) {
+      return new Progress(turn, CompletableFuture.failedFuture(why.toException()));
+    }
+  }
 
   private record Sent(CompletableFuture<?> stored) {}
 
@@ -80,6 +84,9 @@ final class PartitionStream {
   /** The lowest number that has failed since the last run began. The next must not skip it. */
   private long firstFailed = Long.MAX_VALUE;
 
+  /** The number after the last batch that came, whatever became of that. */
+  private long nextArrival;
+
   PartitionStream(ConnectionContext context, String topic, String name, @Nullable String owner) {
     this.context = context;
     this.topic = topic;
@@ -90,10 +97,19 @@ final class PartitionStream {
 
   /** Stores the batch, but does not begin before {@code turn} has completed. */
   Progress store(DecodedBatch batch, CompletableFuture<?> turn) {
+    boolean followsLast = batch.firstNumber() == nextArrival;
+    nextArrival = batch.lastNumber() + 1;
     if (writers.isFailing(batch)) {
       firstFailed = Math.min(firstFailed, batch.firstNumber());
-      return new Progress(
-          turn, CompletableFuture.failedFuture(WriterCheck.NO_WRITER.toException()));
+      return Progress.refused(turn, WriterCheck.NO_WRITER);
+    }
+    if (run == null
+        && followsLast
+        && batch.firstNumber() > firstFailed
+        && batch.baseSequence() != 0) {
+      // It was sent before the failure was known. The connection stays, since librdkafka would wait
+      // up to 10 s to reconnect.
+      return Progress.refused(turn, EARLIER_FAILED);
     }
     Run current = runFor(batch);
     CompletableFuture<?> earlier = current.stored;
