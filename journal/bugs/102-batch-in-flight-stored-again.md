@@ -13,5 +13,5 @@ This relies on a producer that renumbers putting what is left of one batch into 
 
 **Test:** `IdempotentProduceTest.noPartOfABatchIsStoredTwiceThoughOneOfItsRangesIsDown`, and `storedRecordsThatComeUnderNewNumbersFailAndTheProducerGoesOn`.
 
-**Cost:** a second Raft entry for each idempotent batch, before its records. New records that share a batch with a repeated one fail too, and so does a new epoch's first batch if it has a record that equals a noted one, timestamp and all.
+**Cost:** a second Raft entry for each idempotent batch, before its records. New records that share a batch with a repeated one fail too, and so does a new epoch's first batch if it has a record that equals a noted one, timestamp and all, [though not for ever](163-equal-record-refused-for-ever.md).
 A new request and command, and up to 200 bytes more for each name of a Kafka producer.

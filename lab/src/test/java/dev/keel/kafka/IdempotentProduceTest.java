@@ -21,6 +21,7 @@ import dev.keel.protocol.segment.SequenceRules;
 import dev.keel.runtime.access.Authenticator;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,6 +47,7 @@ class IdempotentProduceTest {
   private static final Address LISTENER = new Address("broker-0", 9092);
 
   private final SimCluster cluster = new SimCluster(1, 5, StorageSettings.DEFAULT);
+  private final List<KafkaExchange> exchanges = new ArrayList<>();
 
   @Test
   void aBatchIsRefusedUntilTheOneBeforeItIsStored() {
@@ -71,6 +73,23 @@ class IdempotentProduceTest {
         .endsWith(Errors.UNKNOWN_SERVER_ERROR);
     assertThat(answer(connection, 1, 0, "d")).isEqualTo(Errors.NONE);
     assertThat(stored()).containsExactly("a", "d");
+  }
+
+  /** librdkafka waits up to 10 s before it reconnects. */
+  @Test
+  void batchesBehindAFailedOneCloseTheConnectionOnlyIfThatIsNotSentAgain() {
+    cluster.createTopic(TOPIC);
+    assertThat(answer(connect(), 0, 0, "a")).isEqualTo(Errors.NONE);
+    ProduceResponder connection = connect();
+
+    for (int sequence : List.of(2, 3, 4, 2, 3)) {
+      assertThat(answer(connection, 0, sequence, "c")).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+    assertThat(exchanges).noneMatch(KafkaExchange::isLast);
+
+    assertThat(answer(connect(), 0, 1, "b", "c")).isEqualTo(Errors.NONE);
+    assertThat(answer(connection, 0, 3, "d")).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(exchanges.getLast().isLast()).isTrue();
   }
 
   @Test
@@ -181,6 +200,35 @@ class IdempotentProduceTest {
     assertThat(stored()).containsExactlyInAnyOrder("a", "b", "c", "d", "d");
   }
 
+  /** The application sets its own timestamps, and sends again each record that has failed. */
+  @Test
+  void anEqualRecordIsNotTakenForARepeatForEver() {
+    cluster.createTopic(TOPIC);
+    cluster.await(sendTimestamped(connect(), 0, 0, 10, "a"));
+
+    int epoch = 1;
+    while (epoch < 100
+        && cluster.await(sendTimestamped(connect(), epoch, 0, 10, "a")) != Errors.NONE) {
+      epoch++;
+    }
+
+    assertThat(epoch).as("the epoch in which it is taken").isBetween(20, 99);
+    assertThat(stored()).containsExactly("a", "a");
+  }
+
+  /** Only a new epoch is a sign that the producer has heard the refusal. */
+  @Test
+  void aRepeatWhoseRefusalsAreLostFailsEachTime() {
+    cluster.createTopic(TOPIC);
+    cluster.await(sendTimestamped(connect(), 0, 0, 10, "a"));
+
+    assertThat(
+            Stream.generate(() -> sendTimestamped(connect(), 1, 0, 10, "a"))
+                .limit(30)
+                .map(cluster::await))
+        .containsOnly(Errors.UNKNOWN_SERVER_ERROR);
+  }
+
   /** Responses go in order, and a producer has few requests in flight for all its topics. */
   @Test
   void aTopicThatIsDownHoldsUpItsConnectionOnlyBriefly() {
@@ -250,13 +298,13 @@ class IdempotentProduceTest {
     return cluster.await(send(connection, epoch, sequence, keys));
   }
 
-  private static CompletableFuture<Errors> send(
+  private CompletableFuture<Errors> send(
       ProduceResponder connection, int epoch, int sequence, String... keys) {
     return sendTimestamped(connection, epoch, sequence, 1000L * epoch + sequence, keys);
   }
 
   /** Each record's value is its key, and it is a millisecond younger than the last. */
-  private static CompletableFuture<Errors> sendTimestamped(
+  private CompletableFuture<Errors> sendTimestamped(
       ProduceResponder connection, int epoch, int sequence, long firstMillis, String... keys) {
     SimpleRecord[] records =
         IntStream.range(0, keys.length)
@@ -272,11 +320,9 @@ class IdempotentProduceTest {
                     Compression.NONE, 7, (short) epoch, sequence, records));
     var request = new ProduceRequestData();
     request.topicData().add(new TopicProduceData().setName(TOPIC).setPartitionData(List.of(batch)));
+    exchanges.add(new KafkaExchange(new MemoryBudget(1 << 20)));
     return connection
-        .produce(
-            request,
-            Authenticator.disabled().authenticate(null, "test"),
-            new KafkaExchange(new MemoryBudget(1 << 20)))
+        .produce(request, Authenticator.disabled().authenticate(null, "test"), exchanges.getLast())
         .thenApply(
             response -> response.responses().iterator().next().partitionResponses().getFirst())
         .thenApply(response -> Errors.forCode(response.errorCode()));

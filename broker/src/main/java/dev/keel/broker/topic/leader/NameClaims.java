@@ -21,6 +21,7 @@ final class NameClaims {
 
   private final TopicContext context;
   private final LastingGaps gaps = new LastingGaps();
+  private final LastingRepeats repeats = new LastingRepeats();
 
   NameClaims(TopicContext context) {
     this.context = context;
@@ -54,7 +55,10 @@ final class NameClaims {
 
   void note(Topic topic, NoteBatch request, Callback<RecentBatches> done) {
     Runnable answer = () -> done.complete(topic.producers().recentBatchesOf(request.name()));
-    if (request.end() == null) {
+    NamedProducer named = topic.producers().named(request.name());
+    if (request.end() == null && named != null && repeats.haveLasted(request.topic(), named)) {
+      done.ok(RecentBatches.NONE);
+    } else if (request.end() == null) {
       answer.run();
     } else {
       var command = new TopicCommand.Note(request.topic(), request.name(), request.end());
