@@ -242,15 +242,27 @@ final class ControlPlane implements RpcHandler {
       FairQueue fairQueue = request instanceof GroupRequest ? groupRequests : topicRequests;
       Callback<?> timed = timed(request, done);
       int ranges = request instanceof TopicRequest<?> aboutTopic ? vnodes.rangesOf(aboutTopic) : 1;
-      fairQueue.submit(
-          caller,
-          Math.ceilDiv(ranges, RANGES_PER_REQUEST),
-          timed,
-          () -> handle(request, reply, timed));
+      int weight = Math.ceilDiv(ranges, RANGES_PER_REQUEST);
+      Runnable enqueue =
+          () -> fairQueue.submit(caller, weight, timed, () -> handle(request, reply, timed));
+      if (request instanceof GroupRequest<?> aboutGroup && !aboutGroup.isServedInMinority()) {
+        awaitQuorum(timed, enqueue);
+      } else {
+        enqueue.run();
+      }
     } else if (request instanceof Heartbeat heartbeat) {
       heartbeats.submit(caller, heartbeat.beats().size(), done, () -> handle(request, reply, done));
     } else {
       handle(request, reply, done);
+    }
+  }
+
+  /** The gate lets a whole round in at once, so it must come before the queue. */
+  private void awaitQuorum(Callback<?> done, Runnable enqueue) {
+    if (view != null && view.inMinority()) {
+      done.fail(Failure.MINORITY);
+    } else {
+      quorumGate.pass(done, enqueue);
     }
   }
 
@@ -274,8 +286,6 @@ final class ControlPlane implements RpcHandler {
           when !unserved.isServedInMinority()
               && membership.majorityProof().hasExpired(loop.nanoTime()) ->
           done.fail(MajorityProof.EXPIRED);
-      case GroupRequest<?> aboutGroup when !aboutGroup.isServedInMinority() ->
-          quorumGate.pass(done, () -> vnodes.handle(aboutGroup, reply, done));
       case VnodeRequest<?> forLeader -> vnodes.handle(forLeader, reply, done);
       case FindLeader find -> vnodes.findLeader(find, find.replyTo(done));
       case MoveReplica outdated when !rootWitness.admits(outdated) ->
