@@ -3,12 +3,15 @@ package dev.keel.broker.access;
 import dev.keel.protocol.access.Permission;
 import dev.keel.protocol.access.ResourceType;
 import dev.keel.protocol.access.Right;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.search.SearchQuery;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
@@ -134,6 +137,8 @@ public final class AccessEnforcer implements RpcHandler {
       case TopicRequest.Locate locate
           when principal.may(Permission.topic(Right.CONSUME, locate.topic().value())) ->
           forward(caller, locate, found -> signer.sign(locate.topic(), found), done);
+      case ClusterRequest.View view -> forward(caller, view, ClusterView::withoutKafka, done);
+      case ClusterRequest.ReadMap read -> forward(caller, read, ClusterMap::withoutKafka, done);
       case VnodeRequest.ListTopics list -> forward(caller, list, topicsOf(principal)::filter, done);
       case VnodeRequest.ListGroups list -> forward(caller, list, groupsOf(principal)::filter, done);
       case VnodeRequest.SearchTopics search ->

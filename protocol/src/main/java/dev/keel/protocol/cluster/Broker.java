@@ -24,4 +24,8 @@ public record Broker(
   public Broker(BrokerId id, DiskId disk, Address address) {
     this(id, disk, address, null);
   }
+
+  Broker withoutKafka() {
+    return new Broker(id, disk, address, zone, featureLevels, null);
+  }
 }

@@ -192,6 +192,11 @@ public record ClusterMap(
         Collections.unmodifiableMap(stillDeparting));
   }
 
+  /** For a client. Kafka's listeners name topics, which its token may have no right to know. */
+  public ClusterMap withoutKafka() {
+    return withRoster(roster.stream().map(Broker::withoutKafka).toList());
+  }
+
   public ClusterMap withRing(Ring changed) {
     return new ClusterMap(
         id, epoch, maxRecordBytes, roster, root, changed, lost, featureLevel, departures);

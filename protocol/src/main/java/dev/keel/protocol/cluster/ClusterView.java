@@ -19,6 +19,10 @@ public record ClusterView(
     return seen != null ? Optional.of(seen.address()) : map.broker(disk).map(Broker::address);
   }
 
+  public ClusterView withoutKafka() {
+    return new ClusterView(map.withoutKafka(), liveness, leaders, inMinority);
+  }
+
   public boolean isUp(DiskId disk) {
     BrokerLiveness seen = liveness.get(disk);
     return seen != null && seen.up();

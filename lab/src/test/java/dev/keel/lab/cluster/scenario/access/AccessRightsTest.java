@@ -19,6 +19,7 @@ import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.access.AccessRule;
 import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.access.NamePattern;
+import dev.keel.protocol.cluster.KafkaEndpoint;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Failure;
@@ -59,6 +60,20 @@ class AccessRightsTest {
   void createTopics() {
     cluster.createTopic("port.arrivals");
     cluster.createTopic("payroll");
+  }
+
+  @Test
+  void theRosterDoesNotNameTheTopicsThatKafkasListenersPartition() {
+    SimBroker broker = cluster.brokers().getFirst();
+    broker.announceKafka(new KafkaEndpoint(broker.address(), Map.of("payroll", 4)));
+    broker.restart();
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(broker.node().view().orElseThrow().map().toString()).contains("payroll");
+
+    var admin = secured.clientWith(billing).clusterAdmin();
+
+    assertThat(cluster.await(admin.view()).toString()).doesNotContain("payroll");
+    assertThat(cluster.await(admin.freshView()).toString()).doesNotContain("payroll");
   }
 
   @Test
