@@ -151,6 +151,10 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [145](bugs/145-history-outside-every-budget.md) | A vnode's sealed segments could exhaust its replicas' heaps, and again at each start | fixed |
 | [146](bugs/146-copy-from-before-the-map.md) | A disk that was restored to before its first cluster map was never set aside, and nothing was rebuilt | fixed |
 | [147](bugs/147-python-member-on-a-slowed-link.md) | A Python member whose link turned slow was expelled at every large batch | fixed |
+| [148](bugs/148-frozen-through-a-revival.md) | Replicas that were frozen through a revival acknowledged records that were lost | **open** |
+| [149](bugs/149-two-clocks-ahead.md) | Two clocks of three that are ahead together delete young records | fixed |
+| [150](bugs/150-expiry-with-no-copy-left.md) | Keys that had no record in a deleted segment are called expired, if all its copies were gone | **open** |
+| [151](bugs/151-unheard-restore.md) | A named producer that meets no broker that it knew vouches for records that a restore took back | **open** |
 | [157](bugs/157-reserve-drained-in-tiny-steps.md) | A write that kept failing for space drained the reserve in tiny steps, each with an fsync | fixed |
 
 ## Before the numbered list

@@ -12,6 +12,8 @@ records in three seconds, and one timestamp from the future was inherited by eve
 | Date a seal from an earlier poll and the leader's monotonic clock | One clock again: a suspended leader dates too early |
 | **Date sealed segments in the next round, from a poll that began after the seal** | Chosen. It costs one Raft entry in a round that follows a seal, and two calls a second on a vnode with a retention by age |
 
+Since [149](bugs/149-two-clocks-ahead.md) a segment has a second date, by the vnode's uptime, and must be old by both.
+
 A date is never revised. Lowering one would be safe under one wrong clock, but a cluster that started once with all its clocks in 1970 would
 then delete its whole history.
 

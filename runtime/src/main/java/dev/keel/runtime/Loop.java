@@ -43,6 +43,14 @@ public interface Loop {
   /** A clock for deciding when to act. No answer's rightness may rest on it. */
   long nanoTime();
 
+  /**
+   * The monotonic clock, for ages of hours or days. A simulation can move it on without running
+   * every timer of that span.
+   */
+  default long monotonicMillis() {
+    return Math.floorDiv(nanoTime(), 1_000_000);
+  }
+
   /** The time of day, for records' timestamps. */
   long wallMillis();
 

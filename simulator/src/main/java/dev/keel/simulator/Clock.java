@@ -16,6 +16,7 @@ public final class Clock {
   private long rateSetAtNanos;
   private long readingThenNanos;
   private long wallOffsetMillis = FIRST_WALL_MILLIS;
+  private long skippedMillis;
 
   Clock(Timeline timeline) {
     this.timeline = timeline;
@@ -37,6 +38,11 @@ public final class Clock {
     wallOffsetMillis += by.toMillis();
   }
 
+  /** In place of a long wait: everything ages by {@code span}, but no timer comes due. */
+  public void skip(Duration span) {
+    skippedMillis += span.toMillis();
+  }
+
   /** Restores the true rate and the true time of day. */
   public void correct() {
     runAt(1);
@@ -48,7 +54,11 @@ public final class Clock {
   }
 
   long wallMillisAt(long readingNanos) {
-    return wallOffsetMillis + readingNanos / 1_000_000;
+    return wallOffsetMillis + skippedMillis + readingNanos / 1_000_000;
+  }
+
+  long skippedMillis() {
+    return skippedMillis;
   }
 
   /** How long to wait for the reading to rise so far. A slow clock may yet be corrected. */

@@ -68,6 +68,11 @@ final class SimulatedLoop implements Loop {
   }
 
   @Override
+  public long monotonicMillis() {
+    return Loop.super.monotonicMillis() + machine().clock().skippedMillis();
+  }
+
+  @Override
   public long wallMillis() {
     return machine().clock().wallMillisAt(readClock());
   }

@@ -70,7 +70,7 @@ final class AgedVnode {
   void age(Duration duration) {
     for (long hour = 0; hour < duration.toHours(); hour++) {
       nowMillis += 3_600_000;
-      apply(new TopicCommand.AgeProducers(new MajorityTime(nowMillis, nowMillis)));
+      apply(new TopicCommand.AgeProducers(new MajorityTime(nowMillis, nowMillis), nowMillis));
       topics.forEach(topic -> seal(topic, SealPlan.roll(KeyRange.ALL)));
       for (int i = 0; i < SPLITS_AN_HOUR * topics.size() / TOPICS; i++) {
         Topic topic = topics.get(random.nextInt(topics.size()));
@@ -116,7 +116,7 @@ final class AgedVnode {
     apply(
         new TopicCommand.FinishSeal(
             topic.name(), ids, ends, plan, placements(plan.successors().size()), List.of(), 0));
-    apply(new TopicCommand.DateSegments(ids, nowMillis + random.nextInt(1_000)));
+    apply(new TopicCommand.DateSegments(ids, nowMillis + random.nextInt(1_000), nowMillis));
     ReplicaTaskQueues tasks = state.topics().replicaTasks();
     for (DiskId replica : tasks.replicasWithTasks()) {
       List.copyOf(tasks.tasksOf(replica))

@@ -211,7 +211,9 @@ class ProducerBudgetTest {
   }
 
   private void ageAt(Duration time) {
-    apply(new TopicCommand.AgeProducers(new MajorityTime(time.toMillis(), time.toMillis())));
+    apply(
+        new TopicCommand.AgeProducers(
+            new MajorityTime(time.toMillis(), time.toMillis()), time.toMillis()));
   }
 
   private static Map<ProducerId, Long> lastOf(List<ProducerId> feeds, long sequence) {

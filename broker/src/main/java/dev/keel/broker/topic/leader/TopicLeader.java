@@ -23,6 +23,7 @@ import dev.keel.broker.topic.repair.SegmentRereplicator;
 import dev.keel.broker.topic.repair.SurplusCopyRemover;
 import dev.keel.broker.topic.repair.WriterBalancer;
 import dev.keel.broker.topic.repair.WriterFailover;
+import dev.keel.broker.topic.retention.LeaderUptime;
 import dev.keel.broker.topic.retention.ProducerExpiry;
 import dev.keel.broker.topic.retention.RetentionEnforcer;
 import dev.keel.broker.topic.seal.OfflineRangeRevival;
@@ -100,6 +101,7 @@ public final class TopicLeader {
   private final PositionResolver positionResolver;
   private final FanOutLimiter fanOut;
   private final AutoSplitMerge autoSplitMerge;
+  private final LeaderUptime uptime;
   private final RetentionEnforcer retention;
   private final ProducerExpiry producerExpiry;
   private final NameClaims names;
@@ -141,8 +143,9 @@ public final class TopicLeader {
     this.locator = new SegmentLocator(context, opener);
     this.positionResolver = new PositionResolver(context, opener, locator);
     this.autoSplitMerge = new AutoSplitMerge(context, sealer);
-    this.retention = new RetentionEnforcer(context, opener, sealer);
-    this.producerExpiry = new ProducerExpiry(context);
+    this.uptime = new LeaderUptime(context);
+    this.retention = new RetentionEnforcer(context, opener, sealer, uptime);
+    this.producerExpiry = new ProducerExpiry(context, uptime);
     this.names = new NameClaims(context);
     this.revoker = new PermitRevoker(context, sealer);
     this.lostSegments = new LostSegments(context, census);
@@ -500,6 +503,7 @@ public final class TopicLeader {
     taskRunner.newRound();
     orphans.runRound();
     deletion.runRound();
+    uptime.runRound();
     retention.runRound();
     producerExpiry.runRound();
     autoSplitMerge.runRound();

@@ -9,16 +9,18 @@ import dev.keel.protocol.result.Callback;
 import java.time.Duration;
 
 /**
- * Ages the topics' producers by the time that a majority of the vnode's replicas agree on. The
- * leader's own clock decides only when to ask them.
+ * Ages the topics' producers by the time that a majority of the vnode's replicas agree on, less its
+ * jumps. The leader's own clock decides only when to ask them.
  */
 public final class ProducerExpiry {
   private static final long INTERVAL_MILLIS = Duration.ofMinutes(10).toMillis();
 
   private final TopicContext context;
+  private final LeaderUptime uptime;
   private long lastRoundMillis;
 
-  public ProducerExpiry(TopicContext context) {
+  public ProducerExpiry(TopicContext context, LeaderUptime uptime) {
+    this.uptime = uptime;
     this.context = context;
   }
 
@@ -39,8 +41,12 @@ public final class ProducerExpiry {
   }
 
   private void age(MajorityTime now) {
-    if (context.topics().producers().tables().stream().anyMatch(table -> table.isDue(now))) {
-      context.leadership().propose(new TopicCommand.AgeProducers(now), Callback.ignore());
+    long uptimeMillis = uptime.nowMillis();
+    MajorityTime steady = context.topics().clock().withoutJumps(now, uptimeMillis);
+    if (context.topics().producers().tables().stream().anyMatch(table -> table.isDue(steady))) {
+      context
+          .leadership()
+          .propose(new TopicCommand.AgeProducers(now, uptimeMillis), Callback.ignore());
     }
   }
 }

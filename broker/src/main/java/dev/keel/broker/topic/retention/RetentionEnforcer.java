@@ -24,7 +24,8 @@ import java.util.stream.Collectors;
  *
  * <p>No single clock has a say in it. A sealed segment is dated with the latest reading among a
  * majority of the vnode's replicas, taken after the seal. It is old once the earliest reading among
- * a majority is past that date by the retention. Records' timestamps play no part.
+ * a majority is past that date by the retention. It must be as old by the vnode's uptime too, since
+ * a majority of the clocks may jump together. Records' timestamps play no part.
  */
 public final class RetentionEnforcer {
 
@@ -33,11 +34,14 @@ public final class RetentionEnforcer {
   private final TopicContext context;
   private final SegmentOpener opener;
   private final SegmentSealer sealer;
+  private final LeaderUptime uptime;
   private final ExpiryQueue expiries;
   private long lastRoundMillis = UNKNOWN_TIME;
   private boolean polling;
 
-  public RetentionEnforcer(TopicContext context, SegmentOpener opener, SegmentSealer sealer) {
+  public RetentionEnforcer(
+      TopicContext context, SegmentOpener opener, SegmentSealer sealer, LeaderUptime uptime) {
+    this.uptime = uptime;
     this.context = context;
     this.opener = opener;
     this.sealer = sealer;
@@ -79,7 +83,7 @@ public final class RetentionEnforcer {
       context
           .leadership()
           .propose(
-              new TopicCommand.DateSegments(undated, time.latestMillis()),
+              new TopicCommand.DateSegments(undated, time.latestMillis(), uptime.nowMillis()),
               result -> {
                 if (result instanceof Result.Ok && undated.size() == TopicCommand.MAX_SEGMENTS) {
                   runRound();
@@ -130,14 +134,16 @@ public final class RetentionEnforcer {
   /**
    * A prefix of the topic's oldest segments, so a segment never goes before one that it follows.
    */
-  private static List<SealedSegment> expired(Topic topic, List<SealedSegment> oldest, long now) {
+  private List<SealedSegment> expired(Topic topic, List<SealedSegment> oldest, long now) {
     TopicSettings settings = topic.settings();
     List<SealedSegment> expired = new ArrayList<>();
     long bytesAfter = topic.sealedSegments().bytes();
     for (SealedSegment segment : oldest) {
       bytesAfter -= segment.bytes();
       boolean tooOld =
-          limitsAge(topic) && now - segment.sealedByMillis() > settings.retentionMillis();
+          limitsAge(topic)
+              && now - segment.sealedByMillis() > settings.retentionMillis()
+              && uptime.nowMillis() - segment.sealedByUptimeMillis() > settings.retentionMillis();
       boolean overSizeLimit =
           settings.retentionBytes() != TopicSettings.UNLIMITED
               && bytesAfter >= settings.retentionBytes();

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  *     timestamps
  * @param replicas those that it was written to, and any that were added since. A lost disk stays
  *     among them, as it may yet come back with the last copy.
+ * @param sealedByUptimeMillis its date by the {@link VnodeClock}
  */
 public record SealedSegment(
     Segment segment,
@@ -25,13 +26,14 @@ public record SealedSegment(
     long bytes,
     long lastTimestampMillis,
     long sealedByMillis,
-    List<DiskId> replicas)
+    List<DiskId> replicas,
+    long sealedByUptimeMillis)
     implements ReplicatedSegment {
   static final long UNDATED = Long.MAX_VALUE;
 
   public static SealedSegment undated(
       Segment segment, long end, long bytes, long lastTimestampMillis, List<DiskId> replicas) {
-    return new SealedSegment(segment, end, bytes, lastTimestampMillis, UNDATED, replicas);
+    return new SealedSegment(segment, end, bytes, lastTimestampMillis, UNDATED, replicas, UNDATED);
   }
 
   @Override
@@ -48,16 +50,22 @@ public record SealedSegment(
     return sealedByMillis != UNDATED;
   }
 
-  SealedSegment datedAt(long millis) {
+  SealedSegment datedAt(long millis, long uptimeMillis) {
     long credible = Math.min(lastTimestampMillis, millis + TimestampClock.MAX_LEAD_MILLIS);
-    return new SealedSegment(segment, end, bytes, credible, millis, replicas);
+    return new SealedSegment(segment, end, bytes, credible, millis, replicas, uptimeMillis);
   }
 
   /** Its size is estimated, and its last timestamp becomes an upper bound. */
   SealedSegment cutAt(long newEnd) {
     double share = (double) (newEnd - segment.start()) / (end - segment.start());
     return new SealedSegment(
-        segment, newEnd, (long) (bytes * share), lastTimestampMillis, sealedByMillis, replicas);
+        segment,
+        newEnd,
+        (long) (bytes * share),
+        lastTimestampMillis,
+        sealedByMillis,
+        replicas,
+        sealedByUptimeMillis);
   }
 
   SealedSegment with(DiskId added) {
@@ -70,6 +78,12 @@ public record SealedSegment(
 
   private SealedSegment on(Stream<DiskId> disks) {
     return new SealedSegment(
-        segment, end, bytes, lastTimestampMillis, sealedByMillis, disks.toList());
+        segment,
+        end,
+        bytes,
+        lastTimestampMillis,
+        sealedByMillis,
+        disks.toList(),
+        sealedByUptimeMillis);
   }
 }

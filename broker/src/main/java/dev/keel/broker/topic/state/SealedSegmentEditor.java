@@ -122,6 +122,9 @@ final class SealedSegmentEditor {
   Result<Done> date(TopicCommand.DateSegments date) {
     return editSealed(
         date.segments(),
-        segment -> segment.isDated() ? segment : segment.datedAt(date.sealedByMillis()));
+        segment ->
+            segment.isDated()
+                ? segment
+                : segment.datedAt(date.sealedByMillis(), topics.clock().uptimeMillis()));
   }
 }

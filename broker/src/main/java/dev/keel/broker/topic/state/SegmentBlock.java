@@ -20,8 +20,9 @@ import java.util.stream.LongStream;
  * dictionary.
  */
 record SegmentBlock(SegmentSummary summary, Bytes rows) {
+  /** {@code leads} are the steps in the difference between the segments' two dates. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Rows(long[] fields) {}
+  record Rows(long[] fields, long[] leads) {}
 
   private static final Codec<Rows> CODEC = Codec.of(Rows.class);
 
@@ -30,10 +31,12 @@ record SegmentBlock(SegmentSummary summary, Bytes rows) {
 
   static SegmentBlock pack(List<SealedSegment> segments, PageDictionary dictionary) {
     LongStream.Builder out = LongStream.builder();
+    LongStream.Builder leads = LongStream.builder();
     SegmentSummary summary = SegmentSummary.EMPTY;
     long number = 0;
     long end = 0;
     long timestamp = 0;
+    long lead = 0;
     for (SealedSegment sealed : segments) {
       Segment segment = sealed.segment();
       Placement placement = segment.placement();
@@ -51,20 +54,26 @@ record SegmentBlock(SegmentSummary summary, Bytes rows) {
       } else {
         packDisks(sealed.replicas(), dictionary, out);
       }
+      leads.add(sealed.sealedByMillis() - sealed.sealedByUptimeMillis() - lead);
+      lead = sealed.sealedByMillis() - sealed.sealedByUptimeMillis();
       number = segment.id().number();
       end = sealed.end();
       timestamp = sealed.lastTimestampMillis();
       summary = summary.plus(SegmentSummary.of(sealed));
     }
-    return new SegmentBlock(summary, CODEC.encode(new Rows(out.build().toArray())));
+    return new SegmentBlock(
+        summary, CODEC.encode(new Rows(out.build().toArray(), leads.build().toArray())));
   }
 
   List<SealedSegment> unpack(TopicId topic, long[] dictionary) {
-    LongBuffer in = LongBuffer.wrap(CODEC.decode(rows).fields());
+    Rows decoded = CODEC.decode(rows);
+    LongBuffer in = LongBuffer.wrap(decoded.fields());
+    LongBuffer leads = LongBuffer.wrap(decoded.leads());
     List<SealedSegment> segments = new ArrayList<>(summary.count());
     long number = 0;
     long end = 0;
     long timestamp = 0;
+    long lead = 0;
     while (in.hasRemaining()) {
       number += in.get();
       KeyRange keys = rangeAt(in.get());
@@ -73,6 +82,8 @@ record SegmentBlock(SegmentSummary summary, Bytes rows) {
       long bytes = in.get();
       timestamp += in.get();
       long sealedBy = timestamp + in.get();
+      // An older build wrote none, and such a segment is as old as the uptime.
+      lead = leads.hasRemaining() ? lead + leads.get() : sealedBy;
       Boot boot = new Boot(dictionary[(int) in.get()]);
       List<DiskId> placed = unpackDisks(in.get(), dictionary, in);
       long replicas = in.get();
@@ -85,7 +96,8 @@ record SegmentBlock(SegmentSummary summary, Bytes rows) {
               bytes,
               timestamp,
               sealedBy,
-              replicas == AS_PLACED ? placed : unpackDisks(replicas, dictionary, in)));
+              replicas == AS_PLACED ? placed : unpackDisks(replicas, dictionary, in),
+              sealedBy - lead));
     }
     return segments;
   }

@@ -88,7 +88,10 @@ public sealed interface TopicCommand {
 
   /** Dates the topics' producers by a reading of the majority's clocks, and expires idle ones. */
   @Tag(42)
-  record AgeProducers(MajorityTime now) implements TopicCommand {}
+  record AgeProducers(MajorityTime now, long uptimeMillis) implements TopicCommand {}
+
+  @Tag(149)
+  record SaveUptime(long uptimeMillis) implements TopicCommand {}
 
   /** Replaces a follower that an active segment's writer has dropped. */
   @Tag(5)
@@ -96,7 +99,8 @@ public sealed interface TopicCommand {
 
   /** Records that these segments were sealed by a time that a majority of the clocks agree on. */
   @Tag(6)
-  record DateSegments(List<SegmentId> segments, long sealedByMillis) implements TopicCommand {}
+  record DateSegments(List<SegmentId> segments, long sealedByMillis, long uptimeMillis)
+      implements TopicCommand {}
 
   /**
    * Drops sealed segments and raises the topic's floor over their records, if it still has these

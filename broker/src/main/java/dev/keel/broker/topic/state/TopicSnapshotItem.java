@@ -17,6 +17,9 @@ public sealed interface TopicSnapshotItem {
   @Tag(1)
   record Counters(long layoutVersion, long deletions, long floor) implements TopicSnapshotItem {}
 
+  @Tag(149)
+  record Clock(VnodeClock clock) implements TopicSnapshotItem {}
+
   @Tag(2)
   record TopicHeader(
       TopicName name,

@@ -69,6 +69,7 @@ public final class TopicStateMachine {
 
   private long deletions;
   private long counterFloor;
+  private VnodeClock clock = VnodeClock.NEW;
 
   public TopicStateMachine(MetadataSettings packing) {
     this.packing = packing;
@@ -80,6 +81,10 @@ public final class TopicStateMachine {
 
   public Stream<ActiveRange> ranges() {
     return all().stream().flatMap(topic -> topic.ranges().stream());
+  }
+
+  public VnodeClock clock() {
+    return clock;
   }
 
   public VnodeProducers producers() {
@@ -198,9 +203,19 @@ public final class TopicStateMachine {
       case TopicCommand.Mark(var mark) -> producers.mark(mark);
       case TopicCommand.Note note ->
           find(note.topic()).then(topic -> topic.producers().note(note.name(), note.end()));
-      case TopicCommand.AgeProducers(var now) -> producers.age(now);
+      case TopicCommand.AgeProducers(var now, long uptime) -> {
+        clock = clock.polled(now, uptime);
+        yield producers.age(clock.withoutJumps(now, uptime));
+      }
+      case TopicCommand.SaveUptime(long uptime) -> {
+        clock = clock.raisedTo(uptime);
+        yield APPLIED;
+      }
       case TopicCommand.CutSegments cut -> editor.cut(cut);
-      case TopicCommand.DateSegments date -> editor.date(date);
+      case TopicCommand.DateSegments date -> {
+        clock = clock.raisedTo(date.uptimeMillis());
+        yield editor.date(date);
+      }
       case TopicCommand.Expire expire -> expire(expire);
       case TopicCommand.AddReplicas add -> editor.addReplicas(add);
       case TopicCommand.DiscardSurplus discard -> editor.discardSurplus(discard);
@@ -411,12 +426,11 @@ public final class TopicStateMachine {
   private void recordSealed(Topic topic, ActiveRange range, CopySummary summary) {
     if (summary.end() > range.segment().start()) {
       var kept =
-          new SealedSegment(
+          SealedSegment.undated(
               range.segment(),
               summary.end(),
               summary.bytes(),
               summary.lastTimestampMillis(),
-              SealedSegment.UNDATED,
               range.replicas());
       topic.sealedSegments().add(kept);
       replicaTasks.addForReplicas(kept, kept.completeCopy());
@@ -497,6 +511,7 @@ public final class TopicStateMachine {
     side.layoutVersion = layoutVersion;
     side.deletions = deletions;
     side.counterFloor = counterFloor;
+    side.clock = clock;
     producers.copyTo(side.producers, chosen);
     all().stream().filter(topic -> chosen.test(topic.name())).forEach(side::add);
     tails.all().filter(tail -> side.find(tail.segment().topic()) != null).forEach(side.tails::put);
@@ -514,6 +529,7 @@ public final class TopicStateMachine {
 
   public void save(Consumer<TopicSnapshotItem> out) {
     out.accept(new TopicSnapshotItem.Counters(layoutVersion, deletions, counterFloor));
+    out.accept(new TopicSnapshotItem.Clock(clock));
     byName.values().forEach(topic -> topic.save(out));
     producers.save(out);
     replicaTasks.save(out);
@@ -528,6 +544,7 @@ public final class TopicStateMachine {
         deletions = counters.deletions();
         counterFloor = counters.floor();
       }
+      case TopicSnapshotItem.Clock(var saved) -> clock = saved;
       case TopicSnapshotItem.TopicHeader topicHeader -> add(new Topic(topicHeader, packing));
       case TopicSnapshotItem.Active active ->
           requireNonNull(byName.get(active.topic())).put(active.range());

@@ -45,7 +45,8 @@ class SealedSegmentIndexTest {
         case 1 -> restoreFromSnapshot();
         case 2, 3, 4 -> edit(random, segment -> segment.with(disk(random)));
         case 5, 6 -> edit(random, segment -> segment.without(disk(random)));
-        default -> edit(random, segment -> segment.datedAt(random.nextInt(1_000_000)));
+        default ->
+            edit(random, segment -> segment.datedAt(random.nextInt(1_000_000), segment.end()));
       }
       checkTotals();
       checkCursor(randomCursor(random));
@@ -130,7 +131,8 @@ class SealedSegmentIndexTest {
             random.nextInt(1 << 30),
             time + random.nextInt(20),
             SealedSegment.UNDATED,
-            placement.replicas()));
+            placement.replicas(),
+            SealedSegment.UNDATED));
     index.add(model.getLast());
   }
 

@@ -116,7 +116,8 @@ record AgedVnodeState(AgePlan plan, List<DiskId> disks, long nowMillis) {
         BYTES_A_SEGMENT,
         sealedMillis - 500,
         sealedMillis,
-        segment.placement().replicas());
+        segment.placement().replicas(),
+        sealedMillis - (nowMillis - ageMillis));
   }
 
   /** Its writer is a boot that has ended, so the active segment is rolled when it is next used. */

@@ -152,7 +152,7 @@ class ManyProducersTest {
   }
 
   private void letPass(Duration time) {
-    cluster.brokers().forEach(broker -> broker.machine().clock().jump(time));
+    cluster.brokers().forEach(broker -> broker.machine().clock().skip(time));
     cluster.runFor(Duration.ofSeconds(2));
   }
 

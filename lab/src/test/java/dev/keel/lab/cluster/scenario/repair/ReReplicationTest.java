@@ -88,7 +88,7 @@ class ReReplicationTest {
     SimBroker away = leaveWithRecordsThatAreThenDeleted(cluster);
 
     for (int day = 0; day < 2; day++) {
-      cluster.brokers().forEach(broker -> broker.machine().clock().jump(Duration.ofDays(1)));
+      cluster.brokers().forEach(broker -> broker.machine().clock().skip(Duration.ofDays(1)));
       cluster.runFor(Duration.ofSeconds(2));
     }
     away.start();

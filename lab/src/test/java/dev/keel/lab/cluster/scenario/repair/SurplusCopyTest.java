@@ -244,7 +244,7 @@ class SurplusCopyTest {
   private static void letDaysPass(SimCluster cluster) {
     cluster.runFor(Duration.ofSeconds(10));
     for (int day = 0; day < 3; day++) {
-      cluster.brokers().forEach(broker -> broker.machine().clock().jump(Duration.ofDays(1)));
+      cluster.brokers().forEach(broker -> broker.machine().clock().skip(Duration.ofDays(1)));
       cluster.runFor(Duration.ofSeconds(2));
     }
   }

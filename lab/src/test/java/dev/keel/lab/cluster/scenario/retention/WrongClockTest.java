@@ -2,6 +2,7 @@ package dev.keel.lab.cluster.scenario.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.ProducerOptions;
 import dev.keel.client.ReadRecord;
 import dev.keel.client.Start;
 import dev.keel.common.Bytes;
@@ -9,7 +10,6 @@ import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.simulator.Clock;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -80,10 +80,8 @@ class WrongClockTest {
     assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).isEmpty();
   }
 
-  /** The first run is the control. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  @ExpectedToFail(bug = 149, with = "the young records", cases = 2)
+  @ValueSource(ints = {1, 2, 3})
   void twoClocksThatAreAheadTogetherDeleteNothing(int wrong) {
     keepFor(A_WEEK);
     publishAndSplit("a1");
@@ -97,6 +95,51 @@ class WrongClockTest {
     assertThat(cluster.readValues(TOPIC, Start.EARLIEST))
         .as("the young records")
         .containsExactly("a1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoClocksThatAreAllBehindAtTheSealOrAllAheadAtARestart(boolean restart) {
+    keepFor(A_WEEK);
+    jumpAll(A_YEAR.negated());
+    publishAndSplit("a1");
+    cluster.runFor(Duration.ofSeconds(3));
+
+    jumpAll(A_YEAR);
+    if (restart) {
+      cluster.brokers().forEach(SimBroker::restart);
+    }
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1");
+  }
+
+  @Test
+  void norDoTheyMakeATopicForgetAName() {
+    cluster.createTopic(TOPIC);
+    for (int run = 0; run < 2; run++) {
+      var feed = cluster.newClient().keel().producer(ProducerOptions.DEFAULT.named("feed", 0));
+      cluster.await(feed.send(TOPIC, "a", "a1"));
+      for (int jump = 0; jump < 3; jump++) {
+        jumpAll(A_WEEK);
+        cluster.runFor(Duration.ofSeconds(3));
+      }
+    }
+
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1");
+  }
+
+  @Test
+  void ageAddsUpOverTermsThatAreShorterThanTheRetention() {
+    keepFor(Duration.ofMinutes(1));
+    publishAndSplit("a1");
+
+    for (int restarts = 0; restarts < 8; restarts++) {
+      cluster.brokers().forEach(SimBroker::restart);
+      cluster.runFor(Duration.ofSeconds(20));
+    }
+
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).isEmpty();
   }
 
   @Test
@@ -250,6 +293,10 @@ class WrongClockTest {
   private void publishAndSplit(String... values) {
     cluster.publish(TOPIC, values);
     cluster.await(cluster.admin().split(TOPIC, Bytes.EMPTY));
+  }
+
+  private void jumpAll(Duration by) {
+    cluster.brokers().forEach(broker -> broker.machine().clock().jump(by));
   }
 
   private Clock clockOf(int broker) {

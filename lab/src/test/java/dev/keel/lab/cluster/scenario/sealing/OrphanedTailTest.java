@@ -124,7 +124,7 @@ class OrphanedTailTest {
     cluster.awaitStatus(
         status -> status.view().map().broker(segment.placement().writer()).isEmpty());
     for (int day = 0; day < 3; day++) {
-      cluster.brokers().forEach(broker -> broker.machine().clock().jump(Duration.ofDays(1)));
+      cluster.brokers().forEach(broker -> broker.machine().clock().skip(Duration.ofDays(1)));
       cluster.runFor(WHILE);
     }
     assertThat(cluster.describe("arrivals").sealedSegments()).isZero();

@@ -43,7 +43,7 @@ class QuietTopicTest {
   private void publishEvery(Duration interval, int records) {
     for (int i = 0; i < records; i++) {
       for (SimBroker broker : cluster.brokers()) {
-        broker.machine().clock().jump(interval);
+        broker.machine().clock().skip(interval);
       }
       cluster.await(producer.send("arrivals", "key", "value"));
       cluster.runFor(Duration.ofSeconds(1));

@@ -62,7 +62,7 @@ class QuietYearBenchmark {
   }
 
   private void publishOnTheNextDay(Producer producer, int day) {
-    cluster.brokers().forEach(broker -> broker.machine().clock().jump(Duration.ofDays(1)));
+    cluster.brokers().forEach(broker -> broker.machine().clock().skip(Duration.ofDays(1)));
     forEachTopic(topic -> producer.send(topic, "ship-7", "day " + day));
     cluster.runFor(Duration.ofSeconds(2));
   }
