@@ -6,9 +6,11 @@
 
 **Fix, for a frozen process:** a writer whose loop has stalled for 5 s abandons its segments before it acknowledges anything (`DataLoopStalls`), as it [drops its permits](32-permit-after-a-revival.md).
 
-**Open:** for suspended machines, whose clocks stand still too. The two wake with the very state and clocks that they would have if no time had passed, and a majority must then go on without the third replica.
+**Fix, for a suspended machine:** its monotonic clock stands still, but its time of day is set right as it wakes. So a step of 5 s in the time of day counts as a stall. `CLOCK_BOOTTIME` would miss a virtual machine whose host sets its clock.
+
+**Open:** for machines that wake with both clocks where they stopped, as a paused virtual machine may, until its time is set. The two wake with the very state and clocks that they would have if no time had passed, and a majority must then go on without the third replica.
 Only asking the vnode before each such acknowledgment could tell, and that was not built. The operator's word that they are off is false in this case, and the records are kept as an orphaned tail.
 
-**Test:** `OfflineRangeTest.aWriterThatWasOnlyFrozenAcknowledgesNothingWhenItWakes`, whose second run is expected to fail.
+**Test:** `OfflineRangeTest.aWriterThatWasOnlyFrozenAcknowledgesNothingWhenItWakes`, whose second run, with both clocks standing still, is expected to fail.
 
-**Cost:** a stall of 5 s rolls the broker's segments, as its failover had mostly done already.
+**Cost:** a stall of 5 s rolls the broker's segments, as its failover had mostly done already. So does setting its clock forward by as much.

@@ -42,6 +42,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two of a range's three replicas are lost, while every Raft group keeps its majority. */
@@ -253,11 +254,11 @@ class OfflineRangeTest {
     assertThat(cluster.awaitStatus(ClusterStatus::isServing).orphanedTails()).isEmpty();
   }
 
-  /** In the second run the machines are suspended, so their clocks stand still too. */
+  /** A suspended machine's clocks stand still. Its time of day may be set right as it wakes. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
+  @CsvSource({"false, false", "true, false", "true, true"})
   @ExpectedToFail(bug = 148, with = "acknowledged", cases = 2)
-  void aWriterThatWasOnlyFrozenAcknowledgesNothingWhenItWakes(boolean suspended) {
+  void aWriterThatWasOnlyFrozenAcknowledgesNothingWhenItWakes(boolean suspended, boolean setRight) {
     cluster.publish(topic, "a1");
     RawClient stale = new RawClient(cluster);
     cluster.await(stale.produce(segment, 0, 1, "a2"));
@@ -272,6 +273,9 @@ class OfflineRangeTest {
     cluster.await(admin.reviveTopic(topic));
 
     frozen.forEach(machine -> machine.clock().runAt(1));
+    if (setRight) {
+      frozen.forEach(machine -> machine.clock().correct());
+    }
     frozen.forEach(Machine::resume);
     List<CompletableFuture<?>> attempts = new ArrayList<>();
     for (int i = 0; i < 100; i++) {
