@@ -154,7 +154,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [148](bugs/148-frozen-through-a-revival.md) | Replicas that were frozen through a revival acknowledged records that were lost | **open** |
 | [149](bugs/149-two-clocks-ahead.md) | Two clocks of three that are ahead together delete young records | fixed |
 | [150](bugs/150-expiry-with-no-copy-left.md) | Keys that had no record in a deleted segment are called expired, if all its copies were gone | **open** |
-| [151](bugs/151-unheard-restore.md) | A named producer that meets no broker that it knew vouches for records that a restore took back | **open** |
+| [151](bugs/151-unheard-restore.md) | A named producer that meets no broker that it knew vouches for records that a restore took back | fixed |
 | [157](bugs/157-reserve-drained-in-tiny-steps.md) | A write that kept failing for space drained the reserve in tiny steps, each with an fsync | fixed |
 
 ## Before the numbered list

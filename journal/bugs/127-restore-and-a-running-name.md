@@ -6,7 +6,7 @@
 
 **Fix:** no broker can tell a restore from a restart, but [a client is told](55-restore-wedges-clients.md). The producer then reports nothing under its old claim, and claims again. Calls that were waiting for the connection that brings the news are refused and built anew, since one may be such a report.
 
-[A gap remains](151-unheard-restore.md): only a broker that has welcomed the client before can tell it. A producer that reaches none of those, not even its old writer or vnode leader, still carries on under its old claim. Kafka's producers never go back: see [131](131-kafka-producer-after-a-restore.md).
+Only a broker that has welcomed the client before can tell it: [151](151-unheard-restore.md) covers a producer that reaches none of those. Kafka's producers never go back: see [131](131-kafka-producer-after-a-restore.md).
 
 **Test:** `RestoredClusterNamesTest`.
 

@@ -4,8 +4,9 @@
 
 **Cause:** only a broker that welcomed the client after the backup [can tell it of the restore](127-restore-and-a-running-name.md).
 
-**Open:** nothing was built. The fix left to try: a report names the position of each range's last acknowledged record, and the topic refuses it unless it holds those positions. Since [110](110-restore-under-wrong-clocks.md), no other history has them.
+**Fix:** a producer keeps the last history that it was given, and its last acknowledged number in each later segment (`StoredEvidence`). Each look-up must bear that out, and the vnode checks it before it takes a report.
+A sealed segment must have those numbers. An active one must have the same start, which [no other history shares](110-restore-under-wrong-clocks.md), and a writer whose boot has answered this leader. Otherwise the producer claims again, as if it had been told.
 
-**Test:** `UnheardRestoreTest`, whose second run is expected to fail.
+**Test:** `UnheardRestoreTest`.
 
-**Cost:** none.
+**Cost:** a report to a new leader may wait for the writers that it names, and fails while one of their ranges is offline. Protocol: a field of `MarkStored`.

@@ -35,8 +35,8 @@ final class Ownership {
           case CreateTopic create ->
               new CreateTopic(create.topic(), create.settings(), create.deletions(), owner);
           case Join join -> join.by(owner);
-          case MarkStored(var topic, var name, var claim, long below) ->
-              new MarkStored(topic, name.ownedBy(owner), claim, below);
+          case MarkStored(var topic, var name, var claim, long below, var evidence) ->
+              new MarkStored(topic, name.ownedBy(owner), claim, below, evidence);
           case NoteBatch(var topic, var name, var end) ->
               new NoteBatch(topic, name.ownedBy(owner), end);
           default -> request;

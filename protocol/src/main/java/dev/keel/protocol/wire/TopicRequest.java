@@ -16,6 +16,7 @@ import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.RecentBatches;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.SequenceRules;
+import dev.keel.protocol.segment.StoredEvidence;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.Lag;
 import dev.keel.protocol.topic.NameRules;
@@ -193,11 +194,21 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   /**
    * All of a named producer's records, from the first that it claimed, are stored {@code below} a
    * number. It fails with {@code CONFLICT} unless the name's claim still {@link
-   * NameClaim#continues} this one.
+   * NameClaim#continues} this one, and the topic bears out the {@code evidence}.
    */
   @Tag(261)
-  record MarkStored(TopicName topic, ProducerId name, NameClaim claim, long below)
-      implements TopicRequest<Done> {}
+  record MarkStored(
+      TopicName topic,
+      ProducerId name,
+      NameClaim claim,
+      long below,
+      @Nullable StoredEvidence evidence)
+      implements TopicRequest<Done> {
+
+    public MarkStored(TopicName topic, ProducerId name, NameClaim claim, long below) {
+      this(topic, name, claim, below, null);
+    }
+  }
 
   /**
    * A Kafka listener is about to store a batch with this {@code end}, or only asks. It fails with

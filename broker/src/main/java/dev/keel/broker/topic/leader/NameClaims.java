@@ -1,30 +1,47 @@
 package dev.keel.broker.topic.leader;
 
 import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.locate.SegmentOpener;
 import dev.keel.broker.topic.producers.NamedProducer;
+import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.AcknowledgedEnd;
 import dev.keel.protocol.segment.NameClaim;
+import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.RecentBatches;
 import dev.keel.protocol.segment.SequenceRules;
+import dev.keel.protocol.segment.StoredEvidence;
+import dev.keel.protocol.segment.StoredEvidence.LastAcknowledged;
 import dev.keel.protocol.wire.TopicRequest.ClaimName;
 import dev.keel.protocol.wire.TopicRequest.MarkStored;
 import dev.keel.protocol.wire.TopicRequest.NoteBatch;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /** Serves the requests with which named producers begin, and report their progress. */
 final class NameClaims {
   private static final long MAX_SEQUENCE = Long.MAX_VALUE / 4 * 3;
 
+  private static final Failure TAKEN_BACK =
+      Failure.refused(ErrorCode.CONFLICT, "The topic no longer has the producer's records.");
+
   private final TopicContext context;
+  private final SegmentOpener opener;
   private final LastingGaps gaps = new LastingGaps();
   private final LastingRepeats repeats = new LastingRepeats();
 
-  NameClaims(TopicContext context) {
+  NameClaims(TopicContext context, SegmentOpener opener) {
     this.context = context;
+    this.opener = opener;
   }
 
   void claim(Topic topic, ClaimName request, Callback<NameClaim> done) {
@@ -48,9 +65,49 @@ final class NameClaims {
   void markStored(MarkStored request, Callback<Done> done) {
     if (request.below() > MAX_SEQUENCE) {
       done.refuse(ErrorCode.BAD_REQUEST, "The sequence number is out of range.");
-    } else {
-      context.leadership().propose(new TopicCommand.Mark(request), done);
+      return;
     }
+    var mark =
+        new TopicCommand.Mark(
+            new MarkStored(request.topic(), request.name(), request.claim(), request.below()));
+    Callback<Done> propose =
+        done.delegateFailure(checked -> context.leadership().propose(mark, done));
+    StoredEvidence evidence = request.evidence();
+    if (evidence != null
+        && context.topics().find(request.topic()) instanceof Result.Ok<Topic>(var topic)) {
+      check(
+          topic, topic.producers().historyOf(request.name(), 0, KeyRange.SPACE), evidence, propose);
+    } else {
+      propose.ok(Done.DONE);
+    }
+  }
+
+  /**
+   * A restore ends every boot. So none has touched an active segment whose writer's boot has
+   * answered this leader. Any other is sealed first, and the producer asks again.
+   */
+  private void check(
+      Topic topic, ProducerHistory history, StoredEvidence evidence, Callback<Done> done) {
+    if (evidence.sealed().exceeds(history.lastSequence())) {
+      done.fail(TAKEN_BACK);
+      return;
+    }
+    Set<ActiveRange> unconfirmed = new LinkedHashSet<>();
+    for (LastAcknowledged last : evidence.since()) {
+      if (!last.isSealedIn(history)) {
+        ActiveRange range = topic.rangeAt(last.keys().from());
+        if (!last.isFrom(range.id(), range.segment().start())) {
+          done.fail(TAKEN_BACK);
+          return;
+        } else if (!opener.wasOpened(range)) {
+          unconfirmed.add(range);
+        }
+      }
+    }
+    Gather.<ActiveRange, AcknowledgedEnd>all(
+        List.copyOf(unconfirmed),
+        (range, answered) -> opener.progress(topic, range, answered),
+        done.delegateFailure(ends -> done.ok(Done.DONE)));
   }
 
   void note(Topic topic, NoteBatch request, Callback<RecentBatches> done) {

@@ -146,7 +146,7 @@ public final class TopicLeader {
     this.uptime = new LeaderUptime(context);
     this.retention = new RetentionEnforcer(context, opener, sealer, uptime);
     this.producerExpiry = new ProducerExpiry(context, uptime);
-    this.names = new NameClaims(context);
+    this.names = new NameClaims(context, opener);
     this.revoker = new PermitRevoker(context, sealer);
     this.lostSegments = new LostSegments(context, census);
     this.revival = new OfflineRangeRevival(context, sealer, lostSegments::cut);

@@ -20,6 +20,8 @@ public final class FanOut {
           Math.max(shareOf(all, locate.from()), locate.suspects().size());
       case TopicRequest.CheckAcknowledged check -> shareOf(all, check.positions());
       case TopicRequest.MeasureLag measure -> Math.max(all, measure.from().size());
+      case TopicRequest.MarkStored mark when mark.evidence() != null ->
+          Math.max(1, mark.evidence().since().size());
       case TopicRequest.DescribeTopic describe -> all;
       default -> callsWriters(request) ? all : 1;
     };

@@ -47,6 +47,11 @@ public final class SegmentOpener {
         && !context.replicas().isDown(range.writer());
   }
 
+  /** Whether the segment's writer has answered this leader, in this term. */
+  public boolean wasOpened(ActiveRange range) {
+    return open.contains(range.id());
+  }
+
   void markSuspect(SegmentId segment) {
     open.remove(segment);
   }

@@ -10,9 +10,11 @@ import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SequenceRules;
+import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.TopicRequest.ClaimName;
 import dev.keel.protocol.wire.TopicRequest.IdentifyTopic;
+import dev.keel.protocol.wire.TopicRequest.Locate;
 import dev.keel.protocol.wire.TopicRequest.MarkStored;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -51,6 +53,7 @@ final class NamedSequence {
 
   private final List<Callback<Done>> awaitingReport = new ArrayList<>();
   private @Nullable NameClaim claim;
+  private EvidenceTracker stored = new EvidenceTracker();
   private int restoresAtClaim;
   private long storedBelow;
   private long reportedBelow;
@@ -77,12 +80,14 @@ final class NamedSequence {
     return claim != null;
   }
 
-  /** Whether the vnode that gave this history still knows the name as it was claimed. */
-  boolean isKnownIn(ProducerHistory history) {
+  /** Whether the vnode that answered still has the name as it was claimed, and its records. */
+  boolean isKnownIn(Locate.Locations found) {
+    ProducerHistory history = found.history();
     return claim != null
         && !wasRestoredSince(restoresAtClaim)
         && history.claim() != null
-        && history.claim().continues(claim);
+        && history.claim().continues(claim)
+        && (rules.outlivesTopic() || stored.isBorneOutBy(history, found.locations()));
   }
 
   /**
@@ -134,6 +139,7 @@ final class NamedSequence {
 
   void dropClaim() {
     claim = null;
+    stored = new EvidenceTracker();
   }
 
   /** Call it before the record is routed. */
@@ -154,6 +160,16 @@ final class NamedSequence {
     while (!open.isEmpty() && open.getFirst().stored) {
       storedBelow = open.removeFirst().sequence + 1;
     }
+  }
+
+  /** Call it before the records are {@linkplain #acknowledged acknowledged}. */
+  void noteStored(SegmentLocation in, long sequence) {
+    stored.acknowledged(in, sequence);
+  }
+
+  /** Call it before any record is settled by this history. */
+  void noteStored(ProducerHistory history) {
+    stored.located(history);
   }
 
   void located(ProducerHistory history) {
@@ -190,7 +206,9 @@ final class NamedSequence {
     long below = storedBelow;
     List<Callback<Done>> waiters = takeWaiters();
     int restores = restoresAtClaim;
-    MarkStored report = new MarkStored(topic, name, reported, below);
+    MarkStored report =
+        new MarkStored(
+            topic, name, reported, below, rules.outlivesTopic() ? null : stored.evidence());
     session.callRebuilding(
         () -> session.vnodeOf(report.lastHash()),
         // An attempt that follows a restore vouches for nothing.

@@ -205,6 +205,7 @@ final class ProducePipeline {
       hasSucceeded = true;
       accumulator.resetBackoff();
     }
+    accumulator.noteStored(location, records.getLast().sequence);
     List<Long> duplicates = appended.duplicates();
     int nextDuplicate = 0;
     long position = appended.position();

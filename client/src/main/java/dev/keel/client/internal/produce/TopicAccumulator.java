@@ -129,6 +129,13 @@ final class TopicAccumulator {
     failures = 0;
   }
 
+  /** A writer has acknowledged a batch that ends with this number. */
+  void noteStored(SegmentLocation in, long sequence) {
+    if (named != null) {
+      named.noteStored(in, sequence);
+    }
+  }
+
   void acknowledged(PendingRecord record, Receipt receipt) {
     if (named != null) {
       named.acknowledged(record);
@@ -288,10 +295,12 @@ final class TopicAccumulator {
 
   private void located(Locate.Locations found) {
     maxRecordBytes = session.maxRecordBytes();
-    if (named != null && !named.isKnownIn(found.history())) {
+    if (named != null && !named.isKnownIn(found)) {
       locating = false;
       claimAgain();
       return;
+    } else if (named != null) {
+      named.noteStored(found.history());
     }
     found.locations().forEach(location -> openPipeline(location, found.history()));
     List<PendingRecord> withoutPipeline = new ArrayList<>();

@@ -8,7 +8,7 @@ import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.simulator.testing.ExpectedToFail;
+import dev.keel.protocol.segment.NameClaim;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -19,14 +19,42 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Between the backup and the restore, a named producer deals with one broker only. */
 class UnheardRestoreTest {
   private final SimCluster cluster = new SimCluster(1, 3, StorageSettings.SMALL);
+  private final SimClient host = cluster.newClient();
+  private final Producer survivor = host.keel().producer(ProducerOptions.DEFAULT.named("feed", 0));
 
   /** The first run is the control, in which that broker returns and tells the producer. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  @ExpectedToFail(bug = 151, with = "the stored records", cases = 2)
   void itDoesNotVouchForWhatWasTakenBack(boolean brokerReturns) {
-    SimClient host = cluster.newClient();
-    Producer survivor = host.keel().producer(ProducerOptions.DEFAULT.named("feed", 0));
+    String topic = takeBackNumberOne(brokerReturns);
+    survivor.close();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    Producer successor = successorFrom(0);
+    cluster.await(successor.send(topic, "a", "a0"));
+    cluster.await(successor.send(topic, "a", "a1"));
+
+    assertThat(cluster.readValues(topic, Start.EARLIEST))
+        .as("the stored records")
+        .containsExactly("a0", "a1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoesItsNextRecordPassThatOffAsStored(boolean brokerReturns) {
+    String topic = takeBackNumberOne(brokerReturns);
+    cluster.await(survivor.send(topic, "a", "a2"));
+
+    var resend = cluster.awaitFailure(successorFrom(1).send(topic, "a", "a1"));
+
+    assertThat(resend.message()).contains(NameClaim.NUMBER_PASSED.message());
+  }
+
+  private Producer successorFrom(long first) {
+    return cluster.newClient().keel().producer(ProducerOptions.DEFAULT.named("feed", first));
+  }
+
+  private String takeBackNumberOne(boolean brokerReturns) {
     List<String> topics = IntStream.range(0, 12).mapToObj(i -> "topic-" + i).toList();
     for (String each : topics) {
       cluster.createTopic(each);
@@ -56,15 +84,6 @@ class UnheardRestoreTest {
     }
     cluster.world().heal();
     cluster.runFor(Duration.ofSeconds(30));
-    survivor.close();
-    cluster.runFor(Duration.ofSeconds(10));
-    Producer successor =
-        cluster.newClient().keel().producer(ProducerOptions.DEFAULT.named("feed", 0));
-    cluster.await(successor.send(topic, "a", "a0"));
-    cluster.await(successor.send(topic, "a", "a1"));
-
-    assertThat(cluster.readValues(topic, Start.EARLIEST))
-        .as("the stored records")
-        .containsExactly("a0", "a1");
+    return topic;
   }
 }
