@@ -1,5 +1,6 @@
 package dev.keel.client.internal.session;
 
+import dev.keel.protocol.codec.WireInput;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.cursor.SignedEnd;
 import dev.keel.protocol.keys.KeyRange;
@@ -20,6 +21,9 @@ public final class SignedEnds {
 
   /** About 8 MiB. Beyond that all are dropped, and coordinators ask the topics until more come. */
   private static final int MAX_ENDS = 1 << 16;
+
+  /** A broker decodes only so many elements of a request. It asks the topics about the rest. */
+  private static final int MAX_PER_COMMIT = WireInput.MAX_CLIENT_ELEMENTS / 2;
 
   /** By the first of their keys, which do not overlap. */
   private final Map<TopicId, NavigableMap<Long, SignedEnd>> byTopic = new HashMap<>();
@@ -54,7 +58,7 @@ public final class SignedEnds {
                 found.addAll(overlapping(known, step.from(), step.to()).values());
               }
             });
-    return List.copyOf(found);
+    return found.stream().limit(MAX_PER_COMMIT).toList();
   }
 
   private static Map<Long, SignedEnd> overlapping(
