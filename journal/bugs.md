@@ -156,6 +156,8 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [150](bugs/150-expiry-with-no-copy-left.md) | Keys that had no record in a deleted segment are called expired, if all its copies were gone | **open** |
 | [151](bugs/151-unheard-restore.md) | A named producer that meets no broker that it knew vouches for records that a restore took back | fixed |
 | [157](bugs/157-reserve-drained-in-tiny-steps.md) | A write that kept failing for space drained the reserve in tiny steps, each with an fsync | fixed |
+| [173](bugs/173-offline-range-and-another-gateway.md) | An offline range stopped every key of a member that had changed gateways | fixed |
+| [174](bugs/174-too-many-signed-ends.md) | A member of over 32,000 ranges could not commit | fixed |
 
 ## Before the numbered list
 

@@ -91,19 +91,42 @@ public final class PositionResolver {
           long highest = KeySet.of(range.keys()).select(positions).highest();
           if (highest <= range.segment().start()) {
             checked.ok(Done.DONE);
+          } else if (locator.lacksMajority(range)) {
+            checkAtSurvivor(topic, range, highest, checked);
           } else {
-            opener.progress(
-                topic,
-                range,
-                checked.delegateFailure(
-                    progress ->
-                        checked.complete(
-                            highest <= progress.end()
-                                ? Result.ok(Done.DONE)
-                                : Result.failed(DecodedCursor.BEYOND_END))));
+            checkAtWriter(topic, range, highest, checked);
           }
         },
         done.delegateFailure(ranges -> done.ok(Done.DONE)));
+  }
+
+  private void checkAtWriter(Topic topic, ActiveRange range, long position, Callback<Done> done) {
+    opener.progress(
+        topic,
+        range,
+        done.delegateFailure(
+            progress ->
+                done.complete(
+                    position <= progress.end()
+                        ? Result.ok(Done.DONE)
+                        : Result.failed(DecodedCursor.BEYOND_END))));
+  }
+
+  /**
+   * An offline range must not hold up the cursor's other keys. No writer can say what it had
+   * acknowledged, so the surviving copy vouches for its records, which a revival would keep too.
+   */
+  private void checkAtSurvivor(Topic topic, ActiveRange range, long position, Callback<Done> done) {
+    survivingEnd(
+        range,
+        done.delegateFailure(
+            end -> {
+              if (position <= end) {
+                done.ok(Done.DONE);
+              } else {
+                checkAtWriter(topic, range, position, done);
+              }
+            }));
   }
 
   /** Reads some of the next segment of the first keys that have one. */
@@ -220,7 +243,7 @@ public final class PositionResolver {
   private void survivingEnd(ActiveRange range, Callback<Long> done) {
     long start = range.segment().start();
     Gather.<DiskId, GetCopyEnd.End>each(
-        range.survivors(context.map()),
+        range.survivors(context.map()).stream().filter(context::isUsable).toList(),
         (survivor, found) -> context.replicas().call(survivor, new GetCopyEnd(range.id()), found),
         results ->
             done.ok(

@@ -133,7 +133,7 @@ public final class SegmentLocator {
   }
 
   /** True as soon as its brokers are down, which is long before they count as lost. */
-  private boolean lacksMajority(ActiveRange range) {
+  boolean lacksMajority(ActiveRange range) {
     return range.survivors(context.map()).stream().filter(context::isUsable).count()
         < range.placement().majority();
   }

@@ -82,7 +82,7 @@ abstract class PermitFixture {
     return cluster.await(calls.join(group, List.of(topic), Start.EARLIEST));
   }
 
-  private MemberRef seatOf(Assignment joined) {
+  MemberRef seatOf(Assignment joined) {
     return new MemberRef(new GroupName(group), joined.member());
   }
 
@@ -107,7 +107,7 @@ abstract class PermitFixture {
   }
 
   /** Whether the vnode of a name keeps its majority without any two of the segment's replicas. */
-  private boolean outlivesTwoOf(Segment kept, String name) {
+  boolean outlivesTwoOf(Segment kept, String name) {
     ClusterMap map = cluster.await(cluster.admin().view()).map();
     return map.replicasOf(map.ring().ownerOf(name)).stream()
             .filter(kept.placement().replicas()::contains)

@@ -1,0 +1,13 @@
+# 173. An offline range stopped every key of a member that had changed gateways
+
+**Showed:** on the simulator. A member fetched a record, two of its range's replicas died, and the member went on through another gateway, as it must if its own was one of the two.
+Every fetch and commit with its cursor then failed as `UNAVAILABLE`, also for healthy topics. Two lost replicas should take only their own range's keys offline (D10).
+
+**Cause:** a gateway has neither a cached position nor a [signed end](104-commit-from-the-future.md) for what another one delivered. So the topic was asked, and it needed the range's writer.
+
+**Fix:** while a range lacks a majority, its surviving copy vouches for the positions that it holds (`PositionResolver.checkAtSurvivor`). A revival keeps those records too.
+If that copy lags behind the cursor, the member must still wait, or fetch with no cursor. That is rare, since a writer waits up to 20 ms for its third replica.
+
+**Test:** `SignedEndTest.anOfflineRange*`.
+
+**Cost:** while a range is offline, a cursor that was made by hand can cover records that its survivor holds and that were never acknowledged. No cursor that Keel gave out does.
