@@ -6,6 +6,6 @@
 
 **Fix:** a broker saves the mark in its identity file before it answers the initializer. While that one is silent, `init` names it and says what to do.
 
-**Test:** `ClusterInitializerTest.norDoesARestartLetSeedsThatAgreedToOneInitAgreeToAnother` and `anInitializerThatIsGoneForGoodIsNamedWithTheWayOut`.
+**Test:** `ClusterInitializerTest.norDoesARestartLetSeedsThatAgreedToOneInitAgreeToAnother`, `norDoesTheRestartOfTheOneSeedThatTwoSetsShare` and `anInitializerThatIsGoneForGoodIsNamedWithTheWayOut`.
 
 **Cost:** one fsync on each broker at init, and a field in the identity file. If an initializer is gone for good midway, the others must be emptied, where a restart was enough. They hold nothing yet.

@@ -212,6 +212,7 @@ public final class Membership {
     mapStore.onLostOrder(onMustStop);
     mapStore.onChange(() -> members.announce(false));
     mapStore.onChange(minorityDetector::rosterChanged);
+    mapStore.onChange(() -> rollbackCheck.onMap(requireNonNull(mapStore.current())));
     mapStore.onChange(() -> checkFeatureLevel(onMustStop));
     minorityDetector.onChange(() -> declare(declared));
     minorityDetector.onChange(() -> sampler.runRound(minorityDetector.inMinority()));

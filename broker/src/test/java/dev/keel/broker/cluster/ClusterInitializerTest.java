@@ -277,6 +277,28 @@ class ClusterInitializerTest {
     world.runUntil(() -> allSeeEachOther(nodes), WHILE);
   }
 
+  @SeededTest
+  void norDoesTheRestartOfTheOneSeedThatTwoSetsShare(long seed) {
+    var world = new World(seed);
+    List<MembershipNode> nodes = byDisk(MembershipCluster.start(world, "a", 7));
+    MembershipNode[] seeds = {nodes.get(1), nodes.get(3), nodes.get(4)};
+    nodes.forEach(node -> node.machine.kill());
+    nodes.subList(0, 4).forEach(node -> node.start(seeds));
+    world.runFor(WHILE);
+    nodes.getFirst().send(INIT);
+    world.runUntil(nodes.getFirst()::isFormed);
+    world.partition(
+        MembershipCluster.machines(nodes.subList(0, 3)),
+        MembershipCluster.machines(nodes.subList(3, 7)));
+
+    nodes.get(3).machine.cutPower();
+    nodes.subList(3, 7).forEach(node -> node.start(seeds));
+    world.runFor(WHILE);
+    nodes.getLast().ask(INIT);
+
+    assertThat(clustersOf(nodes)).hasSize(1);
+  }
+
   @Test
   void anInitializerThatIsGoneForGoodIsNamedWithTheWayOut() {
     var world = new World(1);

@@ -115,8 +115,10 @@ public sealed interface ClusterRequest<R> extends Request<R> {
      * What the peer found, with its own history for the caller to examine.
      *
      * @param epoch of the peer's map, or zero
+     * @param sinceRemovalNanos since the peer last saw a disk leave the roster, or the highest long
      */
-    public record Verdict(BrokerId peer, Finding finding, DiskHistory history, long epoch) {}
+    public record Verdict(
+        BrokerId peer, Finding finding, DiskHistory history, long epoch, long sinceRemovalNanos) {}
 
     public enum Finding {
       @Tag(0)

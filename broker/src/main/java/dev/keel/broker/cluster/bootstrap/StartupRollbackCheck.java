@@ -10,7 +10,9 @@ import dev.keel.broker.liveness.gossip.TimedCalls;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskHistory;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.wire.ClusterRequest.CheckDisk;
@@ -22,6 +24,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,7 +59,7 @@ public final class StartupRollbackCheck {
    */
   private static final Duration RECHECK_DELAY = Duration.ofSeconds(2);
 
-  /** A start that was cut off for longer may have begun before a removal that its peers know of. */
+  /** A start that was cut off for longer may be older than peers that cannot date a removal. */
   private static final Duration DATES_THE_START_FOR = Duration.ofSeconds(10);
 
   private enum State {
@@ -84,6 +88,8 @@ public final class StartupRollbackCheck {
   private final long startNanos;
   private long quorumNanos;
   private long startEpoch;
+  private Set<DiskId> rosterDisks;
+  private @Nullable Long lastRemovalNanos;
   private List<BrokerId> loggedWitnesses = List.of();
 
   public StartupRollbackCheck(
@@ -108,6 +114,7 @@ public final class StartupRollbackCheck {
     this.state = identity.isNew() ? State.PASSED : State.ASKING;
     this.startNanos = loop.nanoTime();
     this.startEpoch = identity.map() == null ? 0 : identity.map().epoch();
+    this.rosterDisks = identity.map() == null ? Set.of() : disksOf(identity.map());
   }
 
   /**
@@ -131,6 +138,19 @@ public final class StartupRollbackCheck {
   /** The latest epoch of the map that this disk or a peer had when this boot began. */
   public long startEpoch() {
     return startEpoch;
+  }
+
+  /** Notes when a disk leaves the roster, so that a peer can tell whether it started before. */
+  public void onMap(ClusterMap map) {
+    Set<DiskId> before = rosterDisks;
+    rosterDisks = disksOf(map);
+    if (!rosterDisks.containsAll(before)) {
+      lastRemovalNanos = loop.nanoTime();
+    }
+  }
+
+  private static Set<DiskId> disksOf(ClusterMap map) {
+    return map.roster().stream().map(Broker::disk).collect(Collectors.toSet());
   }
 
   public void whenPassed(Runnable listener) {
@@ -162,7 +182,13 @@ public final class StartupRollbackCheck {
         behind ->
             done.accept(
                 new CheckDisk.Verdict(
-                    identity.broker(), findingOf(behind), identity.history(), epoch)));
+                    identity.broker(),
+                    findingOf(behind),
+                    identity.history(),
+                    epoch,
+                    lastRemovalNanos == null
+                        ? Long.MAX_VALUE
+                        : loop.nanoTime() - lastRemovalNanos)));
   }
 
   private CheckDisk.Finding findingOf(boolean behind) {
@@ -227,7 +253,9 @@ public final class StartupRollbackCheck {
 
   private void count(CheckDisk.Verdict verdict, boolean peerIsBehind) {
     BrokerId peer = verdict.peer();
-    if (!hasPassed() && loop.nanoTime() - startNanos < DATES_THE_START_FOR.toNanos()) {
+    long age = loop.nanoTime() - startNanos;
+    if (!hasPassed()
+        && age < Math.min(DATES_THE_START_FOR.toNanos(), verdict.sinceRemovalNanos())) {
       startEpoch = Math.max(startEpoch, verdict.epoch());
     }
     if (peerIsBehind) {
