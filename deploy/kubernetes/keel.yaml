@@ -69,6 +69,7 @@ spec:
       terminationGracePeriodSeconds: 30
       # The service's variables would begin with KEEL_, as a broker's flags do.
       enableServiceLinks: false
+      # If each mount set the files' group again, each start would take them for a copy and wait for all brokers.
       securityContext: {runAsNonRoot: true, fsGroup: 7400, fsGroupChangePolicy: OnRootMismatch}
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone

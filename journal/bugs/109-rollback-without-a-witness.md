@@ -5,7 +5,10 @@
 **Cause:** only the dead broker knows that the disk once held more.
 
 **Fix, for a restore of files:** a copy is not the same disk, as had been assumed: its files have other inode numbers and change times. A broker records those (`DirectoryStamp`), and one that finds them changed
-waits for every broker that serves, or served when the copy was taken. A plain restart waits no longer than before.
+waits for every broker on the roster. A plain restart waits no longer than before.
+
+At first it waited for those that served by the map on its disk, or by the current one. But it saves each map while it waits, so once the witness was marked lost, one more restart let it through, and the records were sealed out.
+It also waited for ever for a broker that had left the roster. And its log advised an empty directory, which loses data if every broker says so, as after a restore of all.
 
 **Open:** for a snapshot of the whole volume, or a tool that rewrites only the changed files and does so in place. The two live brokers have the very disks and messages that they would have if the records had never been sent, and the follower had only been restarted. In that run they must seal, since one dead broker and one restart may not stop a range. So no rule can serve both runs. These ways were weighed, and none was built:
 
@@ -18,6 +21,6 @@ A copy of either kind also passes if it lacks only Raft entries of the last seco
 
 What could be done is done: a start waits for every peer that seems alive, [no position is used twice](98-late-rollback-reuses-positions.md), and the records are kept and listed as an orphaned tail once the witness returns.
 
-**Test:** `CopiedDirectoryTest` and `DirectoryStampTest`. For a volume, `LateRollbackTest.theLogKeepsThoseRecords` is expected to fail. `RolledBackDiskTest` is its control, with the witness up.
+**Test:** `CopiedDirectoryTest`, `CopiedDirectoryAmongManyTest` and `DirectoryStampTest`. For a volume, `LateRollbackTest.theLogKeepsThoseRecords` is expected to fail. `RolledBackDiskTest` is its control, with the witness up.
 
-**Cost:** a directory that was moved by copying, or whose files were given another owner, mode or label, waits at one start for all brokers, or for an operator. Format: two more files.
+**Cost:** a directory that was moved by copying, or whose files were given another owner, mode or label, waits at one start for all brokers, even lost ones that are not yet rebuilt, or for an operator. Format: two more files.

@@ -83,7 +83,7 @@ public final class Membership {
   public static final Failure NO_CLUSTER =
       Failure.refused(
           ErrorCode.NOT_INITIALIZED,
-          "This broker has found no cluster yet: run 'keel cluster init' if there is none, or else check --seeds and that most brokers are up.");
+          "This broker has found no cluster yet: run 'keel cluster init' if there is none, or else check --seeds and that most brokers are up (all, if its directory was copied).");
 
   private static final Duration ROUND = Duration.ofMillis(200);
   private static final Failure STARTING =

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,17 +88,6 @@ public final class RosterPeers {
   public boolean isQuorumToStart(Set<BrokerId> others) {
     ClusterMap map = saved.current();
     return map != null && (isQuorumOf(map.serving(), map, others) || isQuorum(others));
-  }
-
-  /** The others that serve, by the current map or by an earlier one. */
-  public List<BrokerId> servingNowOrIn(@Nullable ClusterMap earlier) {
-    return Stream.of(earlier, saved.current())
-        .filter(Objects::nonNull)
-        .flatMap(map -> map.serving().stream())
-        .filter(entry -> !isSelf(entry))
-        .map(Broker::id)
-        .distinct()
-        .toList();
   }
 
   /** {@link #isQuorum} as it is now, for other loops too. There must be a cluster. */

@@ -299,18 +299,23 @@ public final class StartupRollbackCheck {
     }
   }
 
+  /**
+   * The lost count too, since a witness may be marked so while this broker waits. One leaves the
+   * roster only when all that it held has been rebuilt, which needs no word of this disk.
+   */
   private boolean awaitsWitnesses() {
     if (!isCopy) {
       return false;
     }
     List<BrokerId> absent =
-        rosterPeers.servingNowOrIn(identity.map()).stream()
+        rosterPeers.others().stream()
+            .map(Broker::id)
             .filter(peer -> !answered.contains(peer))
             .toList();
     if (!absent.isEmpty() && !absent.equals(loggedWitnesses)) {
       loggedWitnesses = absent;
       LOG.warn(
-          "The files of this data directory have been copied, so it waits for brokers {} to say whether it is an old copy. Start them, or start this broker with an empty directory. If you are sure that it is the latest, delete its file '{}' and restart.",
+          "The files of this data directory have been copied, or given an owner, mode or label, so it waits for brokers {} to say whether it is an old copy. Start them; for one whose disk is gone for good, start an empty broker with its id. Or, if you are sure that this directory is the latest, delete its file '{}' and restart.",
           absent,
           DirectoryStamp.FILE);
     }
