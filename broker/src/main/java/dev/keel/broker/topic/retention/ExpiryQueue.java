@@ -66,6 +66,11 @@ final class ExpiryQueue {
     starting.request();
   }
 
+  /** Nothing of the topic is being searched, so its next failure begins a new wait. */
+  void forget(TopicId topic) {
+    failingSinceNanos.remove(topic);
+  }
+
   private void startNext() {
     if (searching || waiting.isEmpty() || proposedWeight >= TopicCommand.MAX_SEGMENTS) {
       return;
@@ -73,6 +78,7 @@ final class ExpiryQueue {
     Candidate next = waiting.pollFirstEntry().getValue();
     List<SealedSegment> oldest = next.expired().apply(1);
     if (oldest.isEmpty() || areAllBehind(oldest.getFirst().replicas())) {
+      forget(next.topic().id());
       starting.request();
       return;
     }

@@ -111,6 +111,8 @@ public final class RetentionEnforcer {
               describeSuccessors(topic, expired);
               return expired;
             });
+      } else {
+        expiries.forget(topic.id());
       }
     }
   }

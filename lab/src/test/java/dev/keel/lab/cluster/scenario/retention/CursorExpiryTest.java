@@ -92,7 +92,37 @@ class CursorExpiryTest {
     assertThatNoException().isThrownBy(() -> large.readValues(topic, Start.from(cursor)));
   }
 
+  @Test
+  void aFailureOfLongAgoDoesNotCountTowardsThatMinute() {
+    SimCluster large = new SimCluster(6, 9, StorageSettings.DEFAULT);
+    String topic = loseExpiredSegment(large);
+    large.runFor(Duration.ofSeconds(20));
+    retain(large, topic, TopicSettings.UNLIMITED);
+    large.runFor(Duration.ofMinutes(1));
+
+    retain(large, topic, 5000);
+    large.runFor(Duration.ofSeconds(50));
+
+    assertThat(large.describe(topic).sealedSegments()).isOne();
+  }
+
+  private static void retain(SimCluster cluster, String topic, long millis) {
+    cluster.await(
+        cluster
+            .admin()
+            .alterTopic(topic, old -> old.withRetention(millis, TopicSettings.UNLIMITED)));
+  }
+
   private static String dropUnreadSegment(SimCluster large) {
+    String topic = loseExpiredSegment(large);
+    large.runFor(Duration.ofSeconds(50));
+    assertThat(large.describe(topic).sealedSegments()).isOne();
+    large.runFor(Duration.ofSeconds(40));
+    assertThat(large.describe(topic).sealedSegments()).isZero();
+    return topic;
+  }
+
+  private static String loseExpiredSegment(SimCluster large) {
     List<DiskId> root = large.await(large.admin().view()).map().replicasOf(VnodeId.ROOT);
     String topic =
         IntStream.range(0, 100)
@@ -115,11 +145,6 @@ class CursorExpiryTest {
     holders.forEach(holder -> holder.machine().kill());
     large.runFor(Duration.ofMinutes(2));
     holders.forEach(holder -> large.await(large.admin().drains().remove(holder.toString())));
-
-    large.runFor(Duration.ofSeconds(50));
-    assertThat(large.describe(topic).sealedSegments()).isOne();
-    large.runFor(Duration.ofSeconds(40));
-    assertThat(large.describe(topic).sealedSegments()).isZero();
     return topic;
   }
 
