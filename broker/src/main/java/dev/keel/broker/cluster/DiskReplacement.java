@@ -40,11 +40,16 @@ final class DiskReplacement {
           "Broker %s is on the roster at %s. Its id passes to another address once it is lost (--lost-after), or removed."
               .formatted(holder.id(), holder.address()));
     }
-    if (request.empty() && isNeededForAMajority(old, map, isUp, isDispensable)) {
+    // A directory that once stood in for the volume is not empty, but restores no majority either.
+    if (!map.hasReplicaOn(request.broker().disk())
+        && isNeededForAMajority(old, map, isUp, isDispensable)) {
       return Failure.refused(
           ErrorCode.CONFLICT,
-          "This data directory is empty, and some data may have no majority without the old disk of broker %s. Start it with that disk. If that is gone, start the other brokers that are down, or choose another id."
-              .formatted(holder.id()));
+          "This data directory %s, and some data may have no majority without the old disk of broker %s. Start it with that disk: is its volume mounted? If that is gone, start the other brokers that are down, or %s."
+              .formatted(
+                  request.empty() ? "is empty" : "was replaced earlier",
+                  holder.id(),
+                  request.empty() ? "choose another id" : "give it up with keel cluster remove"));
     }
     return null;
   }
