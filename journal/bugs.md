@@ -156,8 +156,17 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [150](bugs/150-expiry-with-no-copy-left.md) | Keys that had no record in a deleted segment are called expired, if all its copies were gone | **open** |
 | [151](bugs/151-unheard-restore.md) | A named producer that meets no broker that it knew vouches for records that a restore took back | fixed |
 | [157](bugs/157-reserve-drained-in-tiny-steps.md) | A write that kept failing for space drained the reserve in tiny steps, each with an fsync | fixed |
+| [159](bugs/159-damaged-root-hides-a-file.md) | A damaged header or root of a sorted file hid all its intact records | fixed |
+| [160](bugs/160-scrub-of-the-page-cache.md) | The scrub of the checkpoint, catalog and identity files read the page cache | fixed |
+| [161](bugs/161-huge-journal-file.md) | A journal file that had outgrown the heap, or 2 GiB, would stop every start | fixed |
+| [162](bugs/162-seek-over-damage.md) | A search by time stepped over damage if its copy was deleted meanwhile | fixed |
+| [163](bugs/163-equal-record-refused-for-ever.md) | A Kafka producer that sent an equal record after a failure was refused for ever | fixed |
+| [164](bugs/164-gate-behind-the-fair-queue.md) | With four to nine brokers, groups' requests escaped the fair queue | fixed |
+| [165](bugs/165-roster-names-topics.md) | Any token could read the names of the topics in `--kafka-partitions` | fixed |
+| [166](bugs/166-change-of-leader-reorders.md) | A change of leader reorders a Kafka producer without idempotence, though nothing is retried | **open** |
 | [173](bugs/173-offline-range-and-another-gateway.md) | An offline range stopped every key of a member that had changed gateways | fixed |
 | [174](bugs/174-too-many-signed-ends.md) | A member of over 32,000 ranges could not commit | fixed |
+| [175](bugs/175-cleared-tail-after-a-recovery.md) | A vnode's recovery lists a tail that the audit had dismissed | **open** |
 
 ## Before the numbered list
 
