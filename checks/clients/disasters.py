@@ -44,6 +44,7 @@ class Disasters:
                 cluster.data(f"copy{broker}").rename(cluster.data(broker))
                 cluster.launch(broker)
             self.await_clean("a restore")
+            self.facts.setbacks.append((backup, time.monotonic()))
             time.sleep(10)
         for name, role in list(self.clients.roles.items()):
             if role.endswith("reader") and " error INVALID_CURSOR" in self.clients.log(name).read_text():
@@ -53,7 +54,9 @@ class Disasters:
         """It has been told that its cursor was taken back, so another begins afresh."""
         if name not in self.facts.taken_back:
             self.facts.taken_back.add(name)
-            self.clients.launch(f"{role}{len(self.clients.roles)}", role)
+            self.clients.launch(successor := f"{role}{len(self.clients.roles)}", role)
+            self.clients.await_work([successor])
+            time.sleep(4)  # Until it has first reached the end, an outage may fail a Java reader's poll (X11).
 
     def two_disks(self, _, seconds):
         self.lose_for_good(self.sharing_a_range(), seconds, recover=False)
@@ -79,6 +82,7 @@ class Disasters:
             time.sleep(LOST_AFTER + 3)
             if recover:
                 self.insist("cluster", "recover", "vnodes", "--accept-loss")
+                self.facts.setbacks.append((began, time.monotonic()))
             for topic in self.topics:
                 if cluster.http(survivor, "GET", f"/v1/topics/{topic}").get("offline") or (topic == TOPIC and not recover):
                     self.insist("topic", "revive", topic, "--accept-loss")
@@ -86,8 +90,9 @@ class Disasters:
             for broker in pair:
                 cluster.launch(broker)
             cluster.settle()
-            # A recovery lists whatever does not fit. Discarding that excuses no missing record.
+            # No disk was rolled back alone, so no tail has acknowledged records. It is discarded so that the run can go on.
             for tail in cluster.http(survivor, "GET", "/v1/cluster")["orphanedTails"] if recover else ():
+                self.complaints.append(f"A recovery left an orphaned tail: {tail}")
                 self.insist("orphans", "discard", tail["name"])
             self.await_clean("two lost disks")
 
