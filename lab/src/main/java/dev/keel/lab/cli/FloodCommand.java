@@ -28,6 +28,9 @@ final class FloodCommand implements Callable<Integer> {
       description = "Of ${COMPLETION-CANDIDATES}. Default: all.")
   List<FloodKind> kinds = List.of(FloodKind.values());
 
+  @Option(names = "--secure", description = "With TLS and access tokens.")
+  boolean secure;
+
   @Option(names = "--dir", paramLabel = "DIR", description = "On the disk that brokers should use.")
   Path directory = Workspace.temporary();
 
@@ -38,7 +41,8 @@ final class FloodCommand implements Callable<Integer> {
                 Path.of(System.getProperty("keel.home", ".")),
                 Workspace.within(directory),
                 Duration.ofSeconds(seconds),
-                kinds)
+                kinds,
+                secure)
             .run(System.out::println);
     misses.forEach(System.err::println);
     return misses.isEmpty() ? 0 : 1;

@@ -1,5 +1,6 @@
 package dev.keel.lab.benchmark.flood;
 
+import dev.keel.client.ClientOptions;
 import dev.keel.lab.benchmark.fleet.ServerFleet;
 import dev.keel.lab.benchmark.flood.WellBehavedClients.Interval;
 import dev.keel.lab.benchmark.keel.KeelSystem;
@@ -15,25 +16,46 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** Three brokers on loopback, with well-behaved clients: first alone, and then beside a flood. */
-public record FloodRun(Path home, Path directory, Duration phase, List<FloodKind> kinds) {
+public record FloodRun(
+    Path home, Path directory, Duration phase, List<FloodKind> kinds, boolean secure) {
   private static final int BROKERS = 3;
   private static final double MAX_P99_RATIO = 2;
 
   /** Returns what missed its limit. */
   public List<String> run(Consumer<String> out) throws IOException, InterruptedException {
-    KeelSystem keel = new KeelSystem(home, null, FloodRun::listenerFlags);
+    Path tokenFile = directory.resolve("bootstrap.token");
+    FloodSecurity bootstrap =
+        secure ? FloodSecurity.bootstrap(directory.resolve("certs"), tokenFile) : null;
+    KeelSystem keel =
+        new KeelSystem(
+            home, bootstrap == null ? null : bootstrap.tls(), site -> flags(site, tokenFile));
     try (ServerFleet fleet = ServerFleet.start(keel, BROKERS, false, directory)) {
-      try (SystemOperator operator = keel.operate(fleet.addresses())) {
+      List<String> brokers = fleet.addresses();
+      ClientOptions options =
+          bootstrap == null
+              ? ClientOptions.DEFAULT
+              : ClientOptions.DEFAULT.withAccessToken(bootstrap.token());
+      try (SystemOperator operator = keel.operate(brokers, options)) {
         operator.awaitCluster();
       }
-      try (var clients = new WellBehavedClients(fleet.addresses())) {
+      FloodSecurity tenant =
+          bootstrap == null
+              ? null
+              : bootstrap.grant(
+                  brokers, "tenant", "admin:topic:*", "produce:topic:*", "consume:topic:*");
+      String hostileToken =
+          bootstrap == null
+              ? null
+              : bootstrap.grant(brokers, "flood", "describe:topic:flood").token();
+      try (var clients = new WellBehavedClients(brokers, tenant)) {
         Thread.sleep(phase); // For the JIT compilers.
         var unused = clients.take();
         Thread.sleep(phase);
         Interval usual = clients.take();
-        out.accept(flood(fleet.addresses()));
+        out.accept(flood(brokers, hostileToken));
         Interval flooded = clients.take();
         List<String> misses = new ArrayList<>(fleet.unexpectedExits());
         out.accept(
@@ -41,22 +63,31 @@ public record FloodRun(Path home, Path directory, Duration phase, List<FloodKind
         compare("Publish over HTTP", usual.post(), flooded.post(), out).ifPresent(misses::add);
         compare("Publish to delivery", usual.delivery(), flooded.delivery(), out)
             .ifPresent(misses::add);
-        if (flooded.failures() > 0) {
-          misses.add(flooded.failures() + " calls of well-behaved clients failed.");
-        }
+        flooded
+            .failures()
+            .forEach(
+                (why, calls) ->
+                    misses.add(calls + " calls of well-behaved clients failed: " + why));
         return misses;
       }
     }
   }
 
-  private static List<String> listenerFlags(SystemUnderTest.Site site) {
-    return List.of(
-        "--grpc", "127.0.0.1:" + FloodedListener.GRPC.port(site.firstPort()),
-        "--kafka", "127.0.0.1:" + FloodedListener.KAFKA.port(site.firstPort()));
+  private List<String> flags(SystemUnderTest.Site site, Path tokenFile) {
+    List<String> flags =
+        new ArrayList<>(
+            List.of(
+                "--grpc", "127.0.0.1:" + FloodedListener.GRPC.port(site.firstPort()),
+                "--kafka", "127.0.0.1:" + FloodedListener.KAFKA.port(site.firstPort())));
+    if (secure) {
+      flags.addAll(List.of("--bootstrap-token-file", tokenFile.toString()));
+    }
+    return flags;
   }
 
   /** A process for each broker, since one could not open that many sockets. */
-  private String flood(List<String> brokers) throws IOException, InterruptedException {
+  private String flood(List<String> brokers, @Nullable String token)
+      throws IOException, InterruptedException {
     List<Process> flooders = new ArrayList<>();
     for (String broker : brokers) {
       List<String> command =
@@ -66,14 +97,18 @@ public record FloodRun(Path home, Path directory, Duration phase, List<FloodKind
                   "-XX:+UseSerialGC",
                   "-XX:TieredStopAtLevel=1",
                   "-Xmx256m",
+                  "--enable-native-access=ALL-UNNAMED",
                   "-cp",
                   System.getProperty("java.class.path"),
                   Flooder.class.getName(),
                   String.valueOf(Address.parse(broker).port()),
                   String.valueOf(phase.toSeconds())));
       kinds.forEach(kind -> command.add(kind.name()));
-      flooders.add(
-          new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start());
+      var flooder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+      if (token != null) {
+        flooder.environment().put(Flooder.TOKEN_VARIABLE, token);
+      }
+      flooders.add(flooder.start());
     }
     long connections = 0;
     long bytes = 0;

@@ -1,12 +1,17 @@
 package dev.keel.lab.benchmark.flood;
 
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
-import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -18,9 +23,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A process that floods one broker on loopback, and then prints how many connections it made and
  * how many bytes it sent. Its arguments are the broker's port, the seconds and the {@link
- * FloodKind}s.
+ * FloodKind}s. Given a token, it speaks TLS, and half of its connections show the token.
  */
 public final class Flooder {
+  static final String TOKEN_VARIABLE = "KEEL_FLOOD_TOKEN";
+
   private static final Duration TRICKLE_PERIOD = Duration.ofSeconds(1);
   private static final int GARBAGE_BYTES = 4 << 10;
   private static final int LARGE_BYTES = 15 << 20;
@@ -32,11 +39,13 @@ public final class Flooder {
   private final FloodedListener listener;
   private final InetSocketAddress target;
   private final ByteBuffer noise = ByteBuffer.allocateDirect(1 << 20);
-  private final ByteBuffer discarded = ByteBuffer.allocateDirect(1 << 10);
+  private final @Nullable String token = System.getenv(TOKEN_VARIABLE);
+  private final @Nullable SslContext tls;
   private final SplittableRandom random = new SplittableRandom(1);
 
-  private Flooder(FloodedListener listener, int brokerPort) {
+  private Flooder(FloodedListener listener, int brokerPort) throws IOException {
     this.listener = listener;
+    this.tls = token == null ? null : trustingAnyone(listener);
     this.target =
         new InetSocketAddress(InetAddress.getLoopbackAddress(), listener.port(brokerPort));
     while (noise.hasRemaining()) {
@@ -44,7 +53,7 @@ public final class Flooder {
     }
   }
 
-  public static void main(String[] arguments) throws InterruptedException {
+  public static void main(String[] arguments) throws IOException, InterruptedException {
     for (String kind : List.of(arguments).subList(2, arguments.length)) {
       for (FloodedListener listener : FloodedListener.values()) {
         Flooder flooder = new Flooder(listener, Integer.parseInt(arguments[0]));
@@ -68,9 +77,10 @@ public final class Flooder {
   }
 
   private void sendAndWait(FloodKind kind) {
-    try (SocketChannel socket = connect(null)) {
+    String shown = random.nextBoolean() ? token : null;
+    try (FloodSocket socket = connect(null)) {
       if (kind == FloodKind.OVERSIZED || random.nextBoolean()) {
-        write(socket, ByteBuffer.wrap(listener.greeting()));
+        greet(socket, shown);
       }
       if (kind == FloodKind.GARBAGE) {
         write(socket, noise.slice(random.nextInt(noise.capacity() - GARBAGE_BYTES), GARBAGE_BYTES));
@@ -78,7 +88,8 @@ public final class Flooder {
         write(
             socket,
             ByteBuffer.wrap(
-                listener.announcement(random.nextBoolean() ? LARGE_BYTES : TOO_LARGE_BYTES)));
+                listener.announcement(
+                    random.nextBoolean() ? LARGE_BYTES : TOO_LARGE_BYTES, shown)));
         for (int sent = 0; sent < LARGE_BYTES; sent += noise.capacity()) {
           write(socket, noise.clear());
         }
@@ -92,67 +103,84 @@ public final class Flooder {
 
   /** Visits each connection once in a period, to send a byte or to open it again. */
   private void hold(FloodKind kind, int count) {
-    SocketChannel[] sockets = new SocketChannel[count];
+    @Nullable FloodSocket[] sockets = new FloodSocket[count];
     int[] sentBytes = new int[count];
-    byte[] greeting = listener.greeting();
+    byte[] opening = opening();
     long began = System.nanoTime();
     for (long visit = 0; ; visit++) {
       LockSupport.parkNanos(began + visit * TRICKLE_PERIOD.toNanos() / count - System.nanoTime());
       int i = (int) (visit % count);
+      FloodSocket socket = sockets[i];
       try {
-        if (sockets[i] == null || !sockets[i].isOpen()) {
-          sockets[i] = open(kind);
+        if (socket == null) {
+          socket = connect(kind == FloodKind.SLOW ? "127.0.0.2" : null);
+          sockets[i] = socket;
           sentBytes[i] = 0;
-        } else if (sockets[i].read(discarded.clear()) < 0) {
-          sockets[i].close();
-        } else if (kind == FloodKind.SLOW) {
-          write(sockets[i], noise.slice(0, 1));
-        } else if (sentBytes[i] < greeting.length - 1) {
-          write(sockets[i], ByteBuffer.wrap(greeting, sentBytes[i]++, 1));
+          if (kind == FloodKind.SLOW) {
+            String shown = random.nextBoolean() ? token : null;
+            greet(socket, shown);
+            write(socket, ByteBuffer.wrap(listener.announcement(10_000, shown)));
+          }
+          socket.stopBlocking();
+        } else {
+          socket.discardInput();
+          if (kind == FloodKind.SLOW) {
+            write(socket, noise.slice(0, 1));
+          } else if (sentBytes[i] < opening.length - 1) {
+            write(socket, ByteBuffer.wrap(opening, sentBytes[i]++, 1));
+          }
         }
       } catch (IOException closed) {
-        close(sockets[i]);
+        close(socket);
+        sockets[i] = null;
       }
     }
   }
 
-  private SocketChannel open(FloodKind kind) throws IOException {
-    SocketChannel socket = connect(kind == FloodKind.SLOW ? "127.0.0.2" : null);
+  /** The first message that a listener expects. */
+  private byte[] opening() {
     try {
-      if (kind == FloodKind.SLOW) {
-        write(socket, ByteBuffer.wrap(listener.greeting()));
-        write(socket, ByteBuffer.wrap(listener.announcement(10_000)));
-      }
-      socket.configureBlocking(false);
-      return socket;
-    } catch (IOException closed) {
-      socket.close();
-      throw closed;
+      return tls == null ? listener.greeting(null) : FloodSocket.clientHello(tls);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
-  /** Closing resets it, or the ports would run out in TIME_WAIT. */
-  private SocketChannel connect(@Nullable String from) throws IOException {
-    SocketChannel socket = SocketChannel.open();
-    try {
-      socket.setOption(StandardSocketOptions.SO_LINGER, 0);
-      if (from != null) {
-        socket.bind(new InetSocketAddress(from, 0));
-      }
-      socket.connect(target);
-    } catch (IOException refused) {
-      socket.close();
-      throw refused;
+  private void greet(FloodSocket socket, @Nullable String shown) throws IOException {
+    if (tls != null) {
+      socket.handshake(tls);
     }
+    write(socket, ByteBuffer.wrap(listener.greeting(shown)));
+  }
+
+  private FloodSocket connect(@Nullable String from) throws IOException {
+    FloodSocket socket = new FloodSocket(target, from);
     CONNECTIONS.increment();
     return socket;
   }
 
-  private static void write(SocketChannel socket, ByteBuffer bytes) throws IOException {
+  private static SslContext trustingAnyone(FloodedListener listener) throws IOException {
+    SslContextBuilder builder =
+        SslContextBuilder.forClient()
+            .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK)
+            .trustManager(InsecureTrustManagerFactory.INSTANCE)
+            .endpointIdentificationAlgorithm(null);
+    if (listener == FloodedListener.GRPC) {
+      builder.applicationProtocolConfig(
+          new ApplicationProtocolConfig(
+              ApplicationProtocolConfig.Protocol.ALPN,
+              ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+              ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+              ApplicationProtocolNames.HTTP_2));
+    }
+    return builder.build();
+  }
+
+  private static void write(FloodSocket socket, ByteBuffer bytes) throws IOException {
     SENT_BYTES.add(socket.write(bytes));
   }
 
-  private static void close(@Nullable SocketChannel socket) {
+  private static void close(@Nullable FloodSocket socket) {
     try {
       if (socket != null) {
         socket.close();

@@ -12,14 +12,16 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Java client that publishes and reads, an HTTP client that publishes, and a new Java client
@@ -32,22 +34,29 @@ final class WellBehavedClients implements AutoCloseable {
   private static final int POSTS_PER_SECOND = 100;
   private static final int RANGES = 8;
 
-  /** What happened since the last call of {@link #take}. Latencies are in nanoseconds. */
-  record Interval(Histogram delivery, Histogram post, long failures) {}
+  /**
+   * What happened since the last call of {@link #take}. Latencies are in nanoseconds, and failures
+   * are counted by their reason.
+   */
+  record Interval(Histogram delivery, Histogram post, Map<String, Long> failures) {}
 
   private final List<String> brokers;
   private final InternalClient client;
-  private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final @Nullable FloodSecurity security;
+  private final HttpClient http;
   private final Recorder delivery = new Recorder(3);
   private final Recorder post = new Recorder(3);
-  private final AtomicLong failures = new AtomicLong();
+  private final Map<String, Long> failures = new TreeMap<>();
   private int posts;
   private volatile boolean closed;
 
-  WellBehavedClients(List<String> brokers) {
+  WellBehavedClients(List<String> brokers, @Nullable FloodSecurity security) {
     this.brokers = brokers;
-    this.client = InternalClient.connect(String.join(",", brokers));
+    this.security = security;
+    this.client = connect();
+    HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    this.http =
+        (security == null ? builder : builder.sslContext(security.tls().trustForHttp())).build();
     for (String topic : List.of(TOPIC, HTTP_TOPIC)) {
       client.admin().createTopic(topic, TopicSettings.DEFAULT.withMinRanges(RANGES)).join();
     }
@@ -61,9 +70,12 @@ final class WellBehavedClients implements AutoCloseable {
     every(1, due -> connectAfresh());
   }
 
-  Interval take() {
-    return new Interval(
-        delivery.getIntervalHistogram(), post.getIntervalHistogram(), failures.getAndSet(0));
+  synchronized Interval take() {
+    var interval =
+        new Interval(
+            delivery.getIntervalHistogram(), post.getIntervalHistogram(), new TreeMap<>(failures));
+    failures.clear();
+    return interval;
   }
 
   @Override
@@ -93,32 +105,56 @@ final class WellBehavedClients implements AutoCloseable {
     var request =
         HttpRequest.newBuilder(
                 URI.create(
-                    "http://%s:%d/v1/topics/%s/records"
+                    "%s://%s:%d/v1/topics/%s/records"
                         .formatted(
-                            broker.host(), FloodedListener.HTTP.port(broker.port()), HTTP_TOPIC)))
+                            security == null ? "http" : "https",
+                            broker.host(),
+                            FloodedListener.HTTP.port(broker.port()),
+                            HTTP_TOPIC)))
             .timeout(Duration.ofSeconds(5))
             .POST(
                 HttpRequest.BodyPublishers.ofString(
                     "{\"records\": [{\"key\": \"" + due + "\", \"value\": \"v\"}]}"));
+    if (security != null) {
+      request.header("Authorization", "Bearer " + security.token());
+    }
     count(
         http.sendAsync(request.build(), HttpResponse.BodyHandlers.discarding())
             .thenAccept(
                 response -> {
                   post.recordValue(System.nanoTime() - due);
-                  failures.addAndGet(response.statusCode() == 200 ? 0 : 1);
+                  if (response.statusCode() != 200) {
+                    failed("HTTP " + response.statusCode());
+                  }
                 }));
   }
 
   private void connectAfresh() {
-    try (var fresh = InternalClient.connect(String.join(",", brokers))) {
+    try (var fresh = connect()) {
       fresh.producer().send(HTTP_TOPIC, "key", "value").join();
     } catch (CompletionException failed) {
-      failures.incrementAndGet();
+      failed("a new client: " + failed.getCause());
     }
   }
 
+  private InternalClient connect() {
+    return security == null
+        ? InternalClient.connect(String.join(",", brokers))
+        : security.connect(brokers);
+  }
+
+  private synchronized void failed(String why) {
+    failures.merge(why, 1L, Long::sum);
+  }
+
   private void count(CompletableFuture<?> call) {
-    var unused = call.handle((value, thrown) -> failures.addAndGet(thrown == null ? 0 : 1));
+    var unused =
+        call.whenComplete(
+            (value, thrown) -> {
+              if (thrown != null) {
+                failed(thrown.toString());
+              }
+            });
   }
 
   private void every(int perSecond, LongConsumer task) {

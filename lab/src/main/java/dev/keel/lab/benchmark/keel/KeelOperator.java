@@ -39,9 +39,9 @@ final class KeelOperator implements SystemOperator {
   private final InternalClient client;
   private final ClusterAdmin admin;
 
-  KeelOperator(List<String> addresses, @Nullable TlsContext tls) {
+  KeelOperator(List<String> addresses, ClientOptions options, @Nullable TlsContext tls) {
     this.brokers = addresses.stream().map(Address::parse).toList();
-    this.client = InternalClient.connect(String.join(",", addresses), ClientOptions.DEFAULT, tls);
+    this.client = InternalClient.connect(String.join(",", addresses), options, tls);
     this.admin = client.clusterAdmin();
   }
 

@@ -1,5 +1,6 @@
 package dev.keel.lab.benchmark.keel;
 
+import dev.keel.client.ClientOptions;
 import dev.keel.lab.benchmark.system.SystemClients;
 import dev.keel.lab.benchmark.system.SystemOperator;
 import dev.keel.lab.benchmark.system.SystemUnderTest;
@@ -88,7 +89,11 @@ public final class KeelSystem implements SystemUnderTest {
 
   @Override
   public SystemOperator operate(List<String> addresses) {
-    return new KeelOperator(addresses, tls == null ? null : tls.trust());
+    return operate(addresses, ClientOptions.DEFAULT);
+  }
+
+  public SystemOperator operate(List<String> addresses, ClientOptions options) {
+    return new KeelOperator(addresses, options, tls == null ? null : tls.trust());
   }
 
   @Override
