@@ -7,6 +7,7 @@ It served its status and metrics too, and described topics and groups where its 
 
 **Fix:** a revocation is accepted only outside a minority, and a broker serves a revocable token only outside one (`Authenticator.doubtAbout`), on every protocol. It refuses too while its proof of a majority has expired, and from
 its start until it has its cluster's view. Members' heartbeats still count. The bootstrap token cannot be revoked, and always works.
+That left [the first seconds of a cut](152-revocation-at-a-cut.md).
 
 Promise S8, that tokens work without the root's majority and after a power cut, holds wherever the brokers are no minority, which is wherever records can be written. A lone broker cannot tell dead peers from unreachable
 ones that have revoked a token, so there one promise must yield, and it is S8.

@@ -190,7 +190,13 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
   }
 
   void revokeToken(ClusterRequest.RevokeAccessToken request, Callback<Done> done) {
-    propose(new RootCommand.RevokeToken(request), done.delegateFailure(map -> done.ok(Done.DONE)));
+    propose(
+        new RootCommand.RevokeToken(request),
+        done.delegateFailure(
+            map -> {
+              publishTokens();
+              done.ok(Done.DONE);
+            }));
   }
 
   void listTokens(long after, Callback<AccessList.Update> done) {

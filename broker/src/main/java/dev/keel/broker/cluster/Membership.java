@@ -18,6 +18,7 @@ import dev.keel.broker.liveness.IsolationDetector;
 import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.liveness.MajoritySampler;
 import dev.keel.broker.liveness.MinorityDetector;
+import dev.keel.broker.liveness.RevocationSpread;
 import dev.keel.broker.liveness.RosterCounter;
 import dev.keel.broker.liveness.RosterPeers;
 import dev.keel.broker.liveness.gossip.AntiEntropy;
@@ -28,6 +29,7 @@ import dev.keel.broker.liveness.gossip.SwimProber;
 import dev.keel.broker.liveness.gossip.TimedCalls;
 import dev.keel.broker.raft.api.RoleListener;
 import dev.keel.broker.raft.api.StateMachine;
+import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Boot;
@@ -124,6 +126,7 @@ public final class Membership {
   private final ClusterViewPublisher viewPublisher;
   private final ConnectionPool connections;
   private final GossipMessenger gossipMessenger;
+  private final RosterPeers rosterPeers;
   private final SwimProber prober;
   private final MinorityDetector minorityDetector;
   private final IsolationDetector isolationDetector;
@@ -177,7 +180,7 @@ public final class Membership {
     gossipMessenger =
         new GossipMessenger(
             members, mapStore, accessList, calls, addresses.seeds(), identity.history());
-    var rosterPeers = new RosterPeers(members, mapStore);
+    rosterPeers = new RosterPeers(members, mapStore);
     minorityDetector = new MinorityDetector(loop, members, rosterPeers, gossipMessenger);
     isolationDetector = new IsolationDetector(rosterPeers, gossipMessenger);
     this.proof = proof;
@@ -356,8 +359,7 @@ public final class Membership {
       // The brokers that go on serving would not hear of it.
       case ClusterRequest.RevokeAccessToken unheard when minorityDetector.inMinority() ->
           done.fail(Failure.MINORITY);
-      case ClusterRequest.RevokeAccessToken revoke ->
-          mapWriter.revokeToken(revoke, revoke.replyTo(done));
+      case ClusterRequest.RevokeAccessToken revoke -> revokeToken(revoke, revoke.replyTo(done));
       case ClusterRequest.ListAccessTokens list ->
           mapWriter.listTokens(list.after(), list.replyTo(done));
       case Ping ping when !copyCheck.hasPassed() -> done.fail(STARTING);
@@ -373,6 +375,13 @@ public final class Membership {
       case Probe probe when !copyCheck.hasPassed() -> done.fail(STARTING);
       case Probe probe -> prober.probeForAnother(probe.target(), probe.replyTo(done));
     }
+  }
+
+  private void revokeToken(ClusterRequest.RevokeAccessToken request, Callback<Done> done) {
+    mapWriter.revokeToken(
+        request,
+        done.delegateFailure(
+            committed -> RevocationSpread.run(rosterPeers, gossipMessenger, done)));
   }
 
   private void beginToGossip(Loop loop) {

@@ -3,6 +3,7 @@ package dev.keel.broker.liveness.gossip;
 import dev.keel.broker.access.AccessListStore;
 import dev.keel.broker.cluster.map.ClusterMapStore;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.access.AccessList;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterId;
@@ -67,6 +68,20 @@ public final class GossipMessenger {
             late.run();
           }
         });
+  }
+
+  /** Answers whether that very disk has taken in all the revocations that this broker knows. */
+  public void tellRevocations(Broker peer, Consumer<Boolean> heard) {
+    AccessList list = accessList.current();
+    call(
+        peer.address(),
+        new ClusterRequest.Ping(gossip(List.of(), List.of()).with(list.pageAfter(list.created()))),
+        PATIENCE,
+        reply ->
+            heard.accept(
+                isFrom(peer, reply)
+                    && reply instanceof Result.Ok<GossipMessage>(var answer)
+                    && Objects.equals(answer.cluster(), saved.cluster())));
   }
 
   private static boolean isFrom(Broker peer, Result<GossipMessage> reply) {

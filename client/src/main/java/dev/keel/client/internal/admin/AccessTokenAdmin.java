@@ -48,7 +48,7 @@ public final class AccessTokenAdmin {
     return listAfter(AccessList.EMPTY);
   }
 
-  /** Succeeds once the root has committed the revocation. Gossip then takes it to every broker. */
+  /** Succeeds once most brokers have the revocation. Gossip then takes it to the others. */
   public CompletableFuture<Done> revoke(String name) {
     return list()
         .thenCompose(

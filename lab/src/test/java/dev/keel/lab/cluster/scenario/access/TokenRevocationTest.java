@@ -12,6 +12,7 @@ import dev.keel.client.Start;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
+import dev.keel.common.Outcome;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.access.AccessPolicy;
@@ -193,6 +194,36 @@ class TokenRevocationTest {
   }
 
   @Test
+  void norDoesItInTheSecondsBeforeItKnowsThatItIsAMinority() {
+    List<SimBroker> side = rootReplicasWithLeaderFirst().subList(0, 3);
+    SimBroker beyond =
+        cluster.brokers().stream()
+            .filter(broker -> !side.contains(broker))
+            .findFirst()
+            .orElseThrow();
+    partition(side);
+
+    var revocation = secured.tokens().revoke("leaked");
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(secured.answerOf(beyond, leaked)).isNull();
+    assertThat(revocation)
+        .as("a revocation that most brokers have not heard")
+        .isCompletedExceptionally();
+    assertThat(cluster.awaitFailure(revocation).outcome()).isEqualTo(Outcome.UNKNOWN);
+  }
+
+  @Test
+  void aConfirmedRevocationHoldsThoughTheRootsReplicasAreCutOffAtOnce() {
+    List<SimBroker> root = rootReplicasWithLeaderFirst();
+
+    secured.revoke("leaked");
+    cutOff(root.subList(0, 3));
+
+    cluster.brokers().forEach(broker -> assertThat(secured.answerOf(broker, leaked)).isNotNull());
+  }
+
+  @Test
   void tokensWorkAmongMostBrokersWithoutTheRootsMajority() {
     List<SimBroker> dead = rootReplicasWithLeaderFirst().subList(0, 3);
     dead.forEach(broker -> broker.machine().kill());
@@ -312,6 +343,11 @@ class TokenRevocationTest {
   }
 
   private void cutOff(List<SimBroker> side) {
+    partition(side);
+    cluster.runFor(Duration.ofSeconds(6));
+  }
+
+  private void partition(List<SimBroker> side) {
     cluster
         .world()
         .partition(
@@ -320,7 +356,6 @@ class TokenRevocationTest {
                 .filter(broker -> !side.contains(broker))
                 .map(SimBroker::machine)
                 .toList());
-    cluster.runFor(Duration.ofSeconds(6));
   }
 
   private void assertOnlyLeakedIsRevokedAt(SimBroker broker) {

@@ -21,6 +21,7 @@ import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.simulator.Machine;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -162,16 +163,16 @@ class RootRecoveryOfLateOrdersTest {
     cluster.runFor(ofSeconds(2));
     cluster.world().partition(machinesOf(story.doomed), machinesOf(story.survivors()));
     cluster.runFor(ofSeconds(1));
-    AccessTokenAdmin cutOff =
-        cluster
-            .newClient(List.of(story.doomed.getFirst().address()))
-            .keel()
-            .accessTokens(cluster.world().random());
-    cluster.await(cutOff.revoke("billing"));
+    SimClient operator = cluster.newClient(List.of(story.doomed.getFirst().address()));
+    AccessTokenAdmin cutOff = operator.keel().accessTokens(cluster.world().random());
+    var unusedAndNeverConfirmed = cutOff.revoke("billing");
+    cluster.runFor(Duration.ofMillis(200));
+    assertThat(cluster.await(cutOff.list())).isEmpty();
     String createdUnseen =
         cluster.await(
             cutOff.create(
                 "unseen", List.of(AccessRule.cluster(Right.DESCRIBE)), AccessPolicy.NO_QUOTA));
+    operator.machine().kill();
     story.lose();
     cluster.world().heal();
     story.recover();
