@@ -69,8 +69,8 @@ import org.jspecify.annotations.Nullable;
 final class ControlPlane implements RpcHandler {
   private static final int MAX_REQUESTS_PER_TURN = 256;
 
-  /** A request about more of a topic's ranges than this counts as several. */
-  private static final int RANGES_PER_REQUEST = 8;
+  /** A request that looks at more ranges, topics or groups than this counts as several. */
+  private static final int ITEMS_PER_REQUEST = 8;
 
   private final Loop loop;
   private final DiskId self;
@@ -238,11 +238,10 @@ final class ControlPlane implements RpcHandler {
    */
   void admit(
       ServerConnection caller, Request<?> request, Consumer<Notice> reply, Callback<?> done) {
-    if (request instanceof VnodeRequest && !(request instanceof BetweenBrokers)) {
+    if (request instanceof VnodeRequest<?> forVnode && !(request instanceof BetweenBrokers)) {
       FairQueue fairQueue = request instanceof GroupRequest ? groupRequests : topicRequests;
       Callback<?> timed = timed(request, done);
-      int ranges = request instanceof TopicRequest<?> aboutTopic ? vnodes.rangesOf(aboutTopic) : 1;
-      int weight = Math.ceilDiv(ranges, RANGES_PER_REQUEST);
+      int weight = Math.ceilDiv(vnodes.itemsOf(forVnode), ITEMS_PER_REQUEST);
       Runnable enqueue =
           () -> fairQueue.submit(caller, weight, timed, () -> handle(request, reply, timed));
       if (request instanceof GroupRequest<?> aboutGroup && !aboutGroup.isServedInMinority()) {

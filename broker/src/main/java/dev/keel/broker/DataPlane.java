@@ -28,6 +28,8 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.wire.BetweenBrokers;
+import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.DataRequest.CompleteCopy;
 import dev.keel.protocol.wire.DataRequest.DeleteCopy;
@@ -41,8 +43,10 @@ import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.protocol.wire.DataRequest.Replicate;
 import dev.keel.protocol.wire.DataRequest.Seek;
 import dev.keel.protocol.wire.DataRequest.Stop;
+import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
+import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.runtime.Connection;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
@@ -74,6 +78,9 @@ final class DataPlane implements RpcHandler {
 
   private static final int BATCH_OVERHEAD_BYTES = 4 << 10;
 
+  /** The calls with long answers that are admitted in one turn. */
+  private static final int TURN_DESCRIPTIONS = 8;
+
   private final Loop loop;
   private final MajorityProof proof;
   private final QuorumGate quorumGate;
@@ -89,6 +96,7 @@ final class DataPlane implements RpcHandler {
   private final CopySweeper sweeper;
   private final Subscriptions subscriptions;
   private final FairQueue produces;
+  private final FairQueue descriptions;
   private final @Nullable AccessEnforcer enforcer;
   private final RpcServer server;
   private final PeerWatcher watcher;
@@ -143,6 +151,7 @@ final class DataPlane implements RpcHandler {
     this.damage = new DamageReporter(context, writers);
     this.subscriptions = new Subscriptions(context, writers, new EndSigner(authenticator));
     this.produces = new FairQueue(loop, TURN_BYTES, RequestWaits.DATA_QUEUE);
+    this.descriptions = new FairQueue(loop, TURN_DESCRIPTIONS, RequestWaits.DATA_QUEUE);
     this.enforcer =
         authenticator.isEnabled()
             ? new AccessEnforcer(loop, authenticator, this, writers::topicOf, subscriptions::endAll)
@@ -202,6 +211,8 @@ final class DataPlane implements RpcHandler {
     Callback<R> done = request instanceof Produce ? traffic.produce.time(loop, reply) : reply;
     if (request instanceof Request.Echo echo) {
       echo.replyTo(done).ok(Done.DONE);
+    } else if (hasLongAnswer(request)) {
+      descriptions.submit(caller, 1, done, () -> control.handle(caller, request, done));
     } else if (!(request instanceof DataRequest<R> aboutRecords)) {
       control.handle(caller, request, done);
     } else if (view == null) {
@@ -244,6 +255,16 @@ final class DataPlane implements RpcHandler {
   public void onClosed(ServerConnection caller) {
     subscriptions.closed(caller);
     watcher.closed(caller);
+  }
+
+  /** This loop encodes the answers, so the control loop's queues cannot pace it. */
+  private static boolean hasLongAnswer(Request<?> request) {
+    return !(request instanceof BetweenBrokers)
+        && (request instanceof ClusterRequest.View
+            || request instanceof ClusterRequest.ReadMap
+            || request instanceof Request.InspectRoot
+            || request instanceof VnodeRequest.ById
+            || request instanceof GroupRequest.DescribeGroup);
   }
 
   private boolean mayHaveMissedRevocations() {

@@ -46,6 +46,7 @@ public final class RequestWaits {
     checkWithin(RequestTimeouts.CLIENT_REQUEST, untilLeader.plus(PERMIT_REVOCATION));
     checkWithin(RequestTimeouts.CLIENT_REQUEST, untilLeader.plus(TOPIC_LAYOUT));
     checkWithin(RequestTimeouts.CLIENT_REQUEST, DATA_QUEUE.plus(APPEND_QUEUE));
+    checkWithin(RequestTimeouts.CLIENT_REQUEST, DATA_QUEUE.plus(untilLeader));
     checkWithin(RequestTimeouts.CALL, DATA_QUEUE.plus(REPAIR_READ_QUEUE));
     checkWithin(PERMIT_REVOCATION, untilLeader);
     checkWithin(TOPIC_LAYOUT, untilLeader.plus(FAN_OUT_QUEUE));

@@ -26,7 +26,6 @@ import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request.FindLeader;
 import dev.keel.protocol.wire.Request.Heartbeat;
-import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.runtime.Deferred;
 import java.time.Duration;
@@ -178,10 +177,13 @@ public final class VnodeHost {
     }
   }
 
-  /** About how many ranges the request will look at, or one if this broker will not serve it. */
-  public int rangesOf(TopicRequest<?> request) {
+  /**
+   * About how many ranges, topics or groups the request will look at, or one if this broker will
+   * not serve it.
+   */
+  public int itemsOf(VnodeRequest<?> request) {
     VnodeLeader here = led.isEmpty() ? null : led.get(request.vnodeIn(context.router().ring()));
-    return here == null ? 1 : here.rangesOf(request);
+    return here == null ? 1 : here.itemsOf(request);
   }
 
   public void handle(VnodeRequest<?> request, Consumer<Notice> reply, Callback<?> done) {

@@ -170,10 +170,15 @@ final class VnodeLeader {
     coordinator.resign(raft.likelyLeaderOf(self.vnode()));
   }
 
-  int rangesOf(TopicRequest<?> request) {
-    return topics.find(request.topic()) instanceof Result.Ok<Topic>(var topic)
-        ? FanOut.rangesOf(request, topic)
-        : 1;
+  int itemsOf(VnodeRequest<?> request) {
+    return switch (request) {
+      case TopicRequest<?> aboutTopic
+          when topics.find(aboutTopic.topic()) instanceof Result.Ok<Topic>(var topic) ->
+          FanOut.rangesOf(aboutTopic, topic);
+      // A name costs less than a range.
+      case VnodeRequest.ById<?> aboutAll -> 1 + (topics.all().size() + groups.all().size()) / 8;
+      default -> 1;
+    };
   }
 
   void handle(VnodeRequest<?> request, Consumer<Notice> reply, Callback<?> done) {

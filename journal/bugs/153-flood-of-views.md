@@ -1,0 +1,12 @@
+# 153. Any token stalled a broker by asking for the cluster's view over and over
+
+**Showed:** one connection to each of three real brokers pipelined `View`, with a token that could only describe one topic. In 15 s a tenant's reader got 3,282 of 30,000 records, and 1,097 of its 1,500 HTTP calls timed out.
+
+**Cause:** the request has a few bytes and passed no queue, so a connection could have 250,000 in progress. The data loop encoded each answer, even once the connection was closed.
+A vnode's listing or search did pass a queue, but weighed the same whatever the vnode held. It is a sibling of [73](73-fan-out.md).
+
+**Fix:** the data loop admits eight requests with long answers in a turn, fairly among connections. On the control loop a request about a whole vnode weighs its topics and groups. A closed connection's answers are dropped.
+
+**Test:** `DescriptionFloodTest`.
+
+**Cost:** a client that asks for thousands of descriptions at once may get `OVERLOADED`, which libraries retry.
