@@ -9,6 +9,7 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.search.SearchQuery;
+import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.ClusterRequest;
@@ -24,6 +25,7 @@ import dev.keel.runtime.access.ByteQuota;
 import dev.keel.runtime.access.Principal;
 import dev.keel.runtime.rpc.RpcHandler;
 import dev.keel.runtime.rpc.ServerConnection;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -139,6 +141,15 @@ public final class AccessEnforcer implements RpcHandler {
           forward(caller, locate, found -> signer.sign(locate.topic(), found), done);
       case ClusterRequest.View view -> forward(caller, view, ClusterView::withoutKafka, done);
       case ClusterRequest.ReadMap read -> forward(caller, read, ClusterMap::withoutKafka, done);
+      case TopicRequest.FindResent find ->
+          read(caller, principal.consumeQuota(), find, TopicRequest.FindResent.Page::batches, done);
+      case TopicRequest.ReadOrphans orphans ->
+          read(
+              caller,
+              principal.consumeQuota(),
+              orphans,
+              DataRequest.ReadCopy.Batches::batches,
+              done);
       case VnodeRequest.ListTopics list -> forward(caller, list, topicsOf(principal)::filter, done);
       case VnodeRequest.ListGroups list -> forward(caller, list, groupsOf(principal)::filter, done);
       case VnodeRequest.SearchTopics search ->
@@ -163,6 +174,29 @@ public final class AccessEnforcer implements RpcHandler {
       quota.charge(batch.records().length(), now);
     }
     return admitted;
+  }
+
+  /** Passes on a request whose answer has records, unless the quota is used up. */
+  private <R> void read(
+      ServerConnection caller,
+      ByteQuota quota,
+      Request<R> request,
+      Function<R, List<Batch>> batchesOf,
+      Callback<?> done) {
+    if (quota.delayNanos(loop.nanoTime()) > 0) {
+      done.fail(ByteQuota.EXCEEDED);
+      return;
+    }
+    forward(
+        caller,
+        request,
+        reply -> {
+          batchesOf
+              .apply(reply)
+              .forEach(batch -> quota.charge(batch.records().length(), loop.nanoTime()));
+          return reply;
+        },
+        done);
   }
 
   private <R> void forward(

@@ -8,6 +8,9 @@ import dev.keel.protocol.wire.TopicRequest;
 
 /** How much work a request causes for each range of its topic. */
 public final class FanOut {
+  /** A read of records from a replica counts as so many ranges. */
+  private static final int RANGES_PER_READ = 512;
+
   private FanOut() {}
 
   /**
@@ -23,6 +26,8 @@ public final class FanOut {
       case TopicRequest.MarkStored mark when mark.evidence() != null ->
           Math.max(1, mark.evidence().since().size());
       case TopicRequest.DescribeTopic describe -> all;
+      case TopicRequest.FindResent find -> Math.max(RANGES_PER_READ, find.from().size());
+      case TopicRequest.ReadOrphans read -> RANGES_PER_READ;
       default -> callsWriters(request) ? all : 1;
     };
   }
@@ -33,6 +38,8 @@ public final class FanOut {
       case TopicRequest.MeasureActivity measure -> true;
       case TopicRequest.MeasureLag measure -> true;
       case TopicRequest.CheckAcknowledged check -> true;
+      case TopicRequest.FindResent find -> true;
+      case TopicRequest.ReadOrphans read -> true;
       case TopicRequest.Resolve resolve ->
           resolve.start() instanceof StartPosition.Latest
               || resolve.start() instanceof StartPosition.At;
