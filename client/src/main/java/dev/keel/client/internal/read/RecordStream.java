@@ -24,6 +24,7 @@ final class RecordStream {
   private final DiskId source;
   private final StepFunction from;
   private List<SegmentLocation> successors = List.of();
+  private boolean remembered;
   private int windowBytes;
   private Notice.Subscribe.@Nullable MemberToken memberToken;
   private long number;
@@ -87,6 +88,15 @@ final class RecordStream {
   /** The segments in which some of this stream's keys continue, after this segment's end. */
   List<SegmentLocation> successors() {
     return successors;
+  }
+
+  /** Notes that the location is from an earlier look-up, which may be long ago. */
+  void markRemembered() {
+    remembered = true;
+  }
+
+  boolean isRemembered() {
+    return remembered;
   }
 
   DiskId source() {

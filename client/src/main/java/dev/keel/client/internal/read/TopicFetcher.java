@@ -160,8 +160,11 @@ final class TopicFetcher {
     } else if (recordStream.location().isActive() && (failure == null || failure.isTransient())) {
       failedSegments.add(recordStream.location().segment());
     }
-    // A refusal of a token that the member no longer uses is no failure.
-    if (failure == null || !Objects.equals(recordStream.memberToken(), dispatcher.memberToken())) {
+    // A refusal of a token that the member no longer uses is no failure. Nor is that of a location
+    // whose signature is older than the brokers' bootstrap token.
+    if (failure == null
+        || (recordStream.isRemembered() && failure.code() == ErrorCode.FORBIDDEN)
+        || !Objects.equals(recordStream.memberToken(), dispatcher.memberToken())) {
       locateSoon();
     } else {
       lastFailedSource = recordStream.source();
@@ -204,7 +207,7 @@ final class TopicFetcher {
           new Locate.Locations(List.copyOf(knownLocations), Map.of(), ProducerHistory.NONE);
       knownLocations.clear();
       locating = false;
-      located(locations);
+      located(locations, true);
       return;
     }
     var request = new Locate(topic, id, unlocated, List.copyOf(failedSegments));
@@ -214,12 +217,13 @@ final class TopicFetcher {
         result -> {
           if (!closed) {
             locating = false;
-            Callback.of(this::located, this::failed).complete(result);
+            Callback.<Locate.Locations>of(found -> located(found, false), this::failed)
+                .complete(result);
           }
         });
   }
 
-  private void located(Locate.Locations found) {
+  private void located(Locate.Locations found, boolean remembered) {
     failures += found.locations().isEmpty() ? 1 : 0;
     int windowBytes =
         Math.min(shareAmong(recordStreams.size() + found.locations().size()), INITIAL_WINDOW_BYTES);
@@ -236,6 +240,9 @@ final class TopicFetcher {
       RecordStream recordStream =
           new RecordStream(session, streams, this, location, sourceOf(location), from, windowBytes);
       recordStream.setSuccessors(found.successors().getOrDefault(location.segment(), List.of()));
+      if (remembered) {
+        recordStream.markRemembered();
+      }
       recordStreams.put(location.segment(), recordStream);
       recordStream.open(dispatcher.memberToken());
     }

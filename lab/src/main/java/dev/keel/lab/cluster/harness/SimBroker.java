@@ -62,7 +62,7 @@ public final class SimBroker {
 
   private final World world;
   private final Machine machine;
-  private final List<AccessSecret> bootstrapTokens;
+  private List<AccessSecret> bootstrapTokens;
   private BrokerSettings settings;
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final BrokerMetrics metrics = BrokerMetrics.in(registry);
@@ -122,6 +122,11 @@ public final class SimBroker {
   /** For killing, pausing and the like. */
   public Machine machine() {
     return machine;
+  }
+
+  /** From its next start, these are the lines of its file of bootstrap tokens. */
+  public void useBootstrapTokens(List<AccessSecret> tokens) {
+    bootstrapTokens = tokens;
   }
 
   /** From its next start, it is a build that speaks these feature levels. */
