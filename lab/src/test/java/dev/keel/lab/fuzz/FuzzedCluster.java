@@ -17,10 +17,15 @@ public final class FuzzedCluster {
   /** Starting a cluster costs as much as hundreds of requests, so inputs share one. */
   private static final int INPUTS_PER_CLUSTER = 50;
 
-  private final SimCluster cluster = new SimCluster(1);
+  private final SimCluster cluster;
   private int inputs;
 
   public FuzzedCluster() {
+    this(false);
+  }
+
+  FuzzedCluster(boolean withTokens) {
+    cluster = withTokens ? SimCluster.withAccessTokens(1, 3) : new SimCluster(1);
     cluster.createTopic(TOPIC);
     cluster.publish(TOPIC, "a1", "b1", "c1", "d1");
     cluster.await(cluster.admin().split(TOPIC, Bytes.utf8("a")));

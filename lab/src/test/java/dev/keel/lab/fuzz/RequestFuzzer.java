@@ -9,6 +9,7 @@ import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.wire.BetweenBrokers;
 import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.protocol.wire.Frame;
@@ -30,7 +31,7 @@ import java.util.stream.Stream;
 /**
  * Well-formed but hostile requests and notices, from a client to every broker of a simulated
  * cluster. They are built from a well-behaved client's, and from the brokers' answers, so they name
- * real segments, members and tokens.
+ * real segments, members and tokens. Every other cluster checks access tokens.
  */
 final class RequestFuzzer implements Fuzzer {
   private static final int MAX_FRAMES_PER_INPUT = 16;
@@ -47,7 +48,7 @@ final class RequestFuzzer implements Fuzzer {
           GroupRequest.Leave.class,
           ClusterRequest.SetDeparture.class);
 
-  private HostileClient client = new HostileClient();
+  private HostileClient client = new HostileClient(false);
 
   @Override
   public void run(FuzzInput input) {
@@ -59,7 +60,7 @@ final class RequestFuzzer implements Fuzzer {
             client.cluster.brokers().forEach(SimBroker::restart);
             client.cluster.runFor(Duration.ofSeconds(3));
           });
-      client = new HostileClient();
+      client = new HostileClient(client.cluster.bootstrapToken() == null);
     }
     client.explaining(
         () -> {
@@ -78,15 +79,19 @@ final class RequestFuzzer implements Fuzzer {
   }
 
   private static final class HostileClient {
-    final FuzzedCluster target = new FuzzedCluster();
-    final SimCluster cluster = target.cluster();
+    final FuzzedCluster target;
+    final SimCluster cluster;
     final ValueGenerator values = new ValueGenerator();
-    private final SimClient honest = cluster.newClient();
-    private final SimClient machine = cluster.newClient();
+    private final SimClient honest;
+    private final SimClient machine;
     private final Map<Address, Connection> connections = new HashMap<>();
     private final List<Object> sent = new ArrayList<>();
 
-    HostileClient() {
+    HostileClient(boolean withTokens) {
+      target = new FuzzedCluster(withTokens);
+      cluster = target.cluster();
+      honest = cluster.newClient();
+      machine = cluster.newClient();
       cluster
           .world()
           .tap(
@@ -173,7 +178,9 @@ final class RequestFuzzer implements Fuzzer {
           };
       Connection connection =
           machine.network().connect(machine.loop(), broker, Plane.CLIENTS, handler);
-      connection.send(Frame.CODEC.encode(new Frame.Hello(null, null)));
+      connection.send(
+          Frame.CODEC.encode(
+              new Frame.Hello(null, null, VersionRange.PROTOCOL, cluster.bootstrapToken())));
       return connection;
     }
   }
