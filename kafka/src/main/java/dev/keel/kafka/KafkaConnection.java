@@ -64,6 +64,7 @@ final class KafkaConnection extends ByteToMessageDecoder {
   private int maxFrameBytes = MAX_UNAUTHENTICATED_FRAME_BYTES;
   private ByteQuota quota = ByteQuota.UNLIMITED;
   private long requestsLeft = MAX_UNAUTHENTICATED_REQUESTS;
+  private @Nullable String token;
   private boolean throttled;
 
   /** Set while input that has been read waits for earlier requests to end. */
@@ -96,6 +97,7 @@ final class KafkaConnection extends ByteToMessageDecoder {
             .thenAccept(
                 caller -> {
                   timeout.cancel(false);
+                  token = caller.name();
                   maxFrameBytes = MAX_FRAME_BYTES;
                   requestsLeft = Long.MAX_VALUE;
                   quota = caller.produceQuota();
@@ -196,7 +198,8 @@ final class KafkaConnection extends ByteToMessageDecoder {
 
   private void begin(ByteBuffer frame) {
     requestsLeft--;
-    KafkaExchange exchange = new KafkaExchange(budget);
+    KafkaExchange exchange =
+        new KafkaExchange(budget, Math.max(0, MemoryBudget.FREE_BYTES - openBytes));
     CompletableFuture<Optional<ByteBuffer>> response;
     try {
       response = requests.dispatch(frame, exchange);
@@ -206,7 +209,12 @@ final class KafkaConnection extends ByteToMessageDecoder {
       return;
     }
     ReadThrottle.onValidMessage(channel);
-    discardingInput |= !ConnectionLimiter.establish(channel) || exchange.isLast();
+    if (token == null) {
+      ConnectionLimiter.waiveDeadline(channel);
+    } else {
+      discardingInput |= !ConnectionLimiter.establish(channel, token);
+    }
+    discardingInput |= exchange.isLast();
     pending.add(new Pending(exchange, response));
     if (!watchingForMinority) {
       watchForMinority();

@@ -10,7 +10,12 @@ final class KafkaExchange {
   private volatile boolean last;
 
   KafkaExchange(MemoryBudget budget) {
-    this.share = budget.share();
+    this(budget, MemoryBudget.FREE_BYTES);
+  }
+
+  /** {@code freeBytes} is what its connection's other requests have left of the allowance. */
+  KafkaExchange(MemoryBudget budget, long freeBytes) {
+    this.share = budget.share(freeBytes);
   }
 
   /** Charges more memory to the request, unless the listener has too little left. */

@@ -4,6 +4,7 @@ import dev.keel.client.internal.InternalClient;
 import dev.keel.gateway.http.BearerTokens;
 import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.runtime.HeapShare;
 import dev.keel.runtime.access.Authenticator;
 import dev.keel.runtime.real.ConnectionLimiter;
 import dev.keel.runtime.real.ReadThrottle;
@@ -40,8 +41,8 @@ public final class KafkaListener {
   private final ConnectionLimiter connections =
       new ConnectionLimiter(
           ConnectionLimiter.percentOfFileLimit(5, 10_000), ConnectionLimiter.HANDSHAKE_TIMEOUT);
-  private final MemoryBudget budget = new MemoryBudget(MAX_IN_FLIGHT_BYTES);
-  private final MemoryBudget streamsBudget = new MemoryBudget(MAX_STREAM_STATE_BYTES);
+  private final MemoryBudget budget = new MemoryBudget(HeapShare.of(MAX_IN_FLIGHT_BYTES));
+  private final MemoryBudget streamsBudget = new MemoryBudget(HeapShare.of(MAX_STREAM_STATE_BYTES));
 
   private KafkaListener(
       KafkaListenerSettings settings,

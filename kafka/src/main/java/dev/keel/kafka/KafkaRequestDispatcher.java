@@ -44,6 +44,9 @@ final class KafkaRequestDispatcher {
           new Api(ApiKeys.API_VERSIONS, 0, 4),
           new Api(ApiKeys.INIT_PRODUCER_ID, 0, 4));
 
+  /** About what a request in progress holds, however short it is. */
+  private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
+
   private static final SecureRandom PRODUCER_IDS = new SecureRandom();
 
   private final SaslSession sasl;
@@ -78,7 +81,7 @@ final class KafkaRequestDispatcher {
           Optional.of(serialize(key, (short) 0, correlationId, versions)));
     }
     AbstractRequest request = reader.parse(key, version);
-    if (!exchange.reserve(frame.capacity() + reader.heapBytes())) {
+    if (!exchange.reserve(REQUEST_OVERHEAD_BYTES + frame.capacity() + reader.heapBytes())) {
       throw MemoryBudget.EXHAUSTED.toException();
     }
     boolean silent = request instanceof ProduceRequest produce && produce.acks() == 0;

@@ -38,8 +38,10 @@ public interface Connection {
   /**
    * Ends an incoming connection's handshake, without which it is soon closed. Returns false, and
    * closes it, if it is a client's and the listener has no room. A broker is always admitted.
+   *
+   * @param token tells apart the access tokens of the clients behind one address
    */
-  default boolean establish(boolean fromBroker) {
+  default boolean establish(boolean fromBroker, String token) {
     return true;
   }
 

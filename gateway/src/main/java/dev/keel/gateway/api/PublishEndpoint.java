@@ -14,6 +14,7 @@ import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.SequenceRules;
+import dev.keel.runtime.HeapShare;
 import dev.keel.runtime.access.ByteQuota;
 import dev.keel.runtime.access.Principal;
 import java.util.Map;
@@ -26,7 +27,7 @@ final class PublishEndpoint {
 
   private final InternalClient client;
   private final Executor thread;
-  private final MemoryBudget inFlight = new MemoryBudget(MAX_IN_FLIGHT_BYTES);
+  private final MemoryBudget inFlight = new MemoryBudget(HeapShare.of(MAX_IN_FLIGHT_BYTES));
   private final SharedProducer shared;
 
   PublishEndpoint(InternalClient client, Executor thread) {

@@ -2,6 +2,7 @@ package dev.keel.gateway.grpc;
 
 import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.protocol.result.Failure;
+import dev.keel.runtime.HeapShare;
 import dev.keel.runtime.access.Authenticator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -34,8 +35,8 @@ record CallResources(
         thread,
         authenticator,
         inMinority,
-        new MemoryBudget(MAX_IN_FLIGHT_BYTES),
-        new MemoryBudget(MAX_REQUESTS_BYTES),
+        new MemoryBudget(HeapShare.of(MAX_IN_FLIGHT_BYTES)),
+        new MemoryBudget(HeapShare.of(MAX_REQUESTS_BYTES)),
         new CallPermits(MAX_CALLS));
   }
 

@@ -2,6 +2,7 @@ package dev.keel.gateway.grpc;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.runtime.access.Principal;
 import dev.keel.runtime.real.ConnectionLimiter;
 import io.grpc.Attributes;
 import io.grpc.ServerCall;
@@ -44,7 +45,10 @@ final class GrpcConnection extends ChannelInboundHandlerAdapter {
     return requireNonNull(call.getAttributes().get(KEY));
   }
 
-  void onValidToken() {
+  void onValidToken(Principal caller) {
+    if (!hadValidToken && socket != null) {
+      ConnectionLimiter.establish(socket, caller.name());
+    }
     hadValidToken = true;
   }
 

@@ -4,6 +4,7 @@ import dev.keel.client.internal.InternalClient;
 import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.runtime.HeapShare;
 import dev.keel.runtime.access.Authenticator;
 import dev.keel.runtime.real.tls.BrokerTls;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
@@ -71,8 +72,8 @@ public final class GrpcGateway {
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("keel-grpc", true), NioIoHandler.newFactory());
     var resources = new CallResources(thread, authenticator, inMinority);
-    var arriving = new MemoryBudget(MAX_ARRIVING_BYTES);
-    var channels = new LimitedServerChannels();
+    var arriving = new MemoryBudget(HeapShare.of(MAX_ARRIVING_BYTES));
+    var channels = new LimitedServerChannels(authenticator.isEnabled());
     var open = new PublicServices();
     var health = new HealthStatusManager();
     report(health, false);

@@ -28,6 +28,11 @@ final class LimitedServerChannels extends ServerTransportFilter
       new ConnectionLimiter(
           ConnectionLimiter.percentOfFileLimit(5, 10_000), ConnectionLimiter.HANDSHAKE_TIMEOUT);
   private final Map<Ends, Channel> sockets = new HashMap<>();
+  private final boolean needsTokens;
+
+  LimitedServerChannels(boolean needsTokens) {
+    this.needsTokens = needsTokens;
+  }
 
   @Override
   public ServerChannel newChannel() {
@@ -58,7 +63,11 @@ final class LimitedServerChannels extends ServerTransportFilter
                 transport.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR),
                 transport.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
     if (socket != null) {
-      ConnectionLimiter.establish(socket);
+      if (needsTokens) {
+        ConnectionLimiter.waiveDeadline(socket);
+      } else {
+        ConnectionLimiter.establish(socket, "");
+      }
     }
     return transport.toBuilder().set(GrpcConnection.KEY, new GrpcConnection(socket)).build();
   }

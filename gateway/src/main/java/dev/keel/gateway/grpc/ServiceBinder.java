@@ -90,7 +90,7 @@ final class ServiceBinder {
             GrpcConnection.of(call).onRefusal();
             return refuse(call, Failure.of(refusal));
           }
-          GrpcConnection.of(call).onValidToken();
+          GrpcConnection.of(call).onValidToken(caller);
           return resources.permits().tryAcquire(call)
               ? start.apply(call, caller)
               : refuse(call, CallPermits.EXHAUSTED);

@@ -16,9 +16,13 @@ public final class BearerTokens {
   /** Throws as {@link Authenticator#authenticate} does. Another scheme counts as no token. */
   public static Principal authenticate(
       Authenticator authenticator, @Nullable String header, String origin) {
-    boolean bearer = header != null && header.regionMatches(true, 0, SCHEME, 0, SCHEME.length());
-    return authenticator.authenticate(
-        header != null && bearer ? header.substring(SCHEME.length()) : null, origin);
+    return authenticator.authenticate(secretIn(header), origin);
+  }
+
+  static @Nullable String secretIn(@Nullable String header) {
+    return header != null && header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
+        ? header.substring(SCHEME.length())
+        : null;
   }
 
   /** A caller as the audit log names it, such as {@code HTTP 10.0.0.7:51234}. */

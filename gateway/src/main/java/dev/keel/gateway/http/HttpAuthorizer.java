@@ -40,6 +40,12 @@ record HttpAuthorizer(Authenticator authenticator, CrossSiteCheck crossSite, Str
     return refusal;
   }
 
+  /** The name of the request's token, if that is valid. */
+  @Nullable String tokenOf(HttpRequest head) {
+    return authenticator.nameOf(
+        BearerTokens.secretIn(head.headers().get(HttpHeaderNames.AUTHORIZATION)));
+  }
+
   /** Runs the route's handler, or throws if the caller may not call it. */
   PendingResponse call(HttpRoute route, HttpRequest head, RoutedRequest anonymous) {
     if (!route.access().needsToken()) {

@@ -11,6 +11,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -166,7 +167,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
     }
   }
 
-  private void send(FullHttpResponse response, boolean keepAlive) {
+  private void send(FullHttpResponse response, boolean mayKeepAlive) {
+    boolean keepAlive = mayKeepAlive && !response.status().equals(HttpResponseStatus.UNAUTHORIZED);
     busy = true;
     response
         .headers()

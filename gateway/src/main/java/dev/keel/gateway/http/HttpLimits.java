@@ -1,6 +1,7 @@
 package dev.keel.gateway.http;
 
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.runtime.HeapShare;
 import dev.keel.runtime.real.ConnectionLimiter;
 import java.time.Duration;
 
@@ -30,7 +31,7 @@ public record HttpLimits(
       new HttpLimits(
           ConnectionLimiter.percentOfFileLimit(10, 10_000),
           WORST_ESCAPE_BYTES * ClusterMap.HIGHEST_MAX_RECORD_BYTES + (2 << 20),
-          128 << 20,
+          HeapShare.of(128 << 20),
           Duration.ofMillis(9500),
           Duration.ofSeconds(30),
           Duration.ofMinutes(5));

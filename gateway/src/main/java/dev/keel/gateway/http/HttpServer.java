@@ -1,6 +1,7 @@
 package dev.keel.gateway.http;
 
 import dev.keel.protocol.cluster.Address;
+import dev.keel.runtime.HeapShare;
 import dev.keel.runtime.access.Authenticator;
 import dev.keel.runtime.real.ConnectionLimiter;
 import dev.keel.runtime.real.ReadThrottle;
@@ -53,7 +54,7 @@ public final class HttpServer {
 
   private final ConnectionLimiter connections;
   private final ReadThrottle throttle = new ReadThrottle();
-  private final MemoryBudget headBudget = new MemoryBudget(MAX_LARGE_HEADS_BYTES);
+  private final MemoryBudget headBudget = new MemoryBudget(HeapShare.of(MAX_LARGE_HEADS_BYTES));
 
   public HttpServer(List<HttpRoute> routes, HttpLimits limits, Authenticator authenticator) {
     this.routes = routes;

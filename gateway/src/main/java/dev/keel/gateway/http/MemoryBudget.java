@@ -22,18 +22,26 @@ public final class MemoryBudget {
   }
 
   public Share share() {
-    return new Share();
+    return share(FREE_BYTES);
+  }
+
+  /** For one of several that divide one allowance. */
+  public Share share(long freeBytes) {
+    return new Share(freeBytes);
   }
 
   /** What one request or answer holds. */
   public final class Share {
+    private final long freeBytes;
     private long takenBytes;
 
-    private Share() {}
+    private Share(long freeBytes) {
+      this.freeBytes = freeBytes;
+    }
 
     /** Holds {@code bytes} in all from now on, unless too little is left. */
     public boolean resize(long bytes) {
-      long more = Math.max(0, bytes - FREE_BYTES) - takenBytes;
+      long more = Math.max(0, bytes - freeBytes) - takenBytes;
       if (more > leftBytes) {
         return false;
       }

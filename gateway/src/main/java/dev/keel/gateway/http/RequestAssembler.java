@@ -7,6 +7,7 @@ import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.runtime.real.ConnectionLimiter;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
@@ -36,6 +37,7 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
   private final MemoryBudget memoryBudget;
   private final HttpAuthorizer authorizer;
   private @Nullable Partial partial;
+  private boolean established;
   private boolean discarding;
 
   RequestAssembler(int maxBodyBytes, MemoryBudget memoryBudget, HttpAuthorizer authorizer) {
@@ -74,12 +76,23 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
       refuse(context, refusal);
       return;
     }
-    if (!ConnectionLimiter.establish(context.channel())) {
+    if (!hasPlace(context.channel(), head)) {
       discardInput();
       return;
     }
     partial = new Partial(head, new ByteArrayOutputStream(), memoryBudget.share());
     context.fireChannelRead(new IncomingRequest.Head(HttpUtil.is100ContinueExpected(head)));
+  }
+
+  /** Only a token earns a client's place, so that probes and strangers cannot take the last. */
+  private boolean hasPlace(Channel channel, HttpRequest head) {
+    String token = established ? null : authorizer.tokenOf(head);
+    if (token == null) {
+      ConnectionLimiter.waiveDeadline(channel);
+      return true;
+    }
+    established = true;
+    return ConnectionLimiter.establish(channel, token);
   }
 
   private void add(ChannelHandlerContext context, Partial request, HttpContent piece) {

@@ -17,6 +17,7 @@ import io.netty.channel.nio.NioIoHandler;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class HttpAuthorizerTest {
@@ -37,10 +39,12 @@ class HttpAuthorizerTest {
           secret.hash(),
           new AccessPolicy(
               "reader", List.of(AccessRule.topics(Right.CONSUME, "t")), AccessPolicy.NO_QUOTA));
-  private final Authenticator withTokens =
-      new Authenticator(AccessSecret.generate(AccessSecret.BOOTSTRAP_ID, new SecureRandom()));
+  private final AccessSecret bootstrap =
+      AccessSecret.generate(AccessSecret.BOOTSTRAP_ID, new SecureRandom());
+  private final Authenticator withTokens = new Authenticator(bootstrap);
   private final CompletableFuture<Done> pollBegun = new CompletableFuture<>();
   private final CompletableFuture<Done> pollCleanedUp = new CompletableFuture<>();
+  private HttpLimits limits = HttpLimits.DEFAULT;
 
   @AfterEach
   void stop() {
@@ -101,6 +105,36 @@ class HttpAuthorizerTest {
   }
 
   @Test
+  void aConnectionThatIsRefusedForWantOfATokenIsClosed() throws IOException {
+    RawHttpClient stranger = serve(withTokens);
+
+    assertThat(stranger.ask("GET /t", "").headers()).containsEntry("connection", "close");
+    assertThat(stranger.isHungUpOn()).isTrue();
+  }
+
+  /** Even a call that does not exist is an answer, and needs no token. */
+  @ParameterizedTest(name = "with a token of their own: {0}")
+  @ValueSource(booleans = {false, true})
+  void othersBehindTheSameAddressCannotKeepATokenOut(boolean withToken) throws IOException {
+    limits = new HttpLimits(8, 1000, 1000, limits.grace(), limits.transfer(), limits.idle());
+    serve(withTokens).close();
+    List<RawHttpClient> flood = new ArrayList<>();
+    for (int i = 0; i < limits.connections(); i++) {
+      flood.add(new RawHttpClient(address));
+      String headers = withToken ? "Authorization: Bearer " + bootstrap.reveal() : "Host: keel";
+      flood.getLast().send(head("GET /no/such/call", headers)).answer();
+    }
+
+    RawHttpClient caller =
+        new RawHttpClient(address).send(head("GET /t", "Authorization: Bearer " + secret.reveal()));
+
+    assertThat(caller.answer().status()).isEqualTo(200);
+    for (RawHttpClient each : flood) {
+      each.close();
+    }
+  }
+
+  @Test
   void revokingATokenEndsItsLongPoll() throws IOException {
     RawHttpClient caller =
         serve(withTokens).send(head("GET /t/poll", "Authorization: Bearer " + secret.reveal()));
@@ -139,7 +173,7 @@ class HttpAuthorizerTest {
                       Duration.ofHours(1),
                       () -> pollCleanedUp.complete(Done.DONE));
                 }));
-    new HttpServer(routes, HttpLimits.DEFAULT, authenticator).listen(thread, thread, address, null);
+    new HttpServer(routes, limits, authenticator).listen(thread, thread, address, null);
     return new RawHttpClient(address);
   }
 }

@@ -181,6 +181,21 @@ public final class Authenticator {
     return !isEnabled() || (secret != null && find(secret, "") instanceof Result.Ok);
   }
 
+  /** The name of the token, if {@link #identify} would succeed. It logs nothing. */
+  public @Nullable String nameOf(@Nullable String secret) {
+    if (!isEnabled()) {
+      return anyone.name();
+    }
+    try {
+      return secret != null
+              && find(AccessSecret.parse(secret), "") instanceof Result.Ok<Principal>(var found)
+          ? found.name()
+          : null;
+    } catch (KeelException malformed) {
+      return null;
+    }
+  }
+
   /** Whether a secret names a token that is newer than this broker's list. */
   public boolean isAhead(@Nullable AccessSecret secret) {
     return secret != null && secret.id() > known.list().created();

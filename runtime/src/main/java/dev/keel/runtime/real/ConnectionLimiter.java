@@ -14,12 +14,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Bounds one listener's connections. No address has a limit of its own, since it may be a NAT with
- * thousands of clients behind it. Once the listener is full, the address with the most connections
- * gives one up. Any thread may use it.
+ * thousands of clients behind it. Once the listener is full, the address and access token with the
+ * most connections give one up. Any thread may use it.
  *
- * <p>A connection is <i>half-open</i> until its first valid message. Half-open connections have
- * places of their own, so they never displace a client, and a broker gets in however many clients
- * there are.
+ * <p>A connection is <i>half-open</i> until its first valid message with a valid token. Half-open
+ * connections have places of their own, so they never displace a client, and a broker gets in
+ * however many clients there are.
  */
 public final class ConnectionLimiter {
   public static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
@@ -30,7 +30,8 @@ public final class ConnectionLimiter {
   /** Each may hold the buffers of a TLS handshake. */
   private static final int MAX_HALF_OPEN = 4096;
 
-  private record Admission(ConnectionLimiter limiter, String address, Future<?> deadline) {}
+  /** {@code party} is the address, and once the connection is a client's, its token too. */
+  private record Admission(ConnectionLimiter limiter, String party, Future<?> deadline) {}
 
   private final ConnectionsByAddress halfOpen = new ConnectionsByAddress();
   private final ConnectionsByAddress clients = new ConnectionsByAddress();
@@ -64,7 +65,7 @@ public final class ConnectionLimiter {
     var admission = new Admission(this, ConnectionsByAddress.addressOf(channel), deadline);
     channel.attr(ADMISSION).set(admission);
     synchronized (this) {
-      halfOpen.add(admission.address(), channel);
+      halfOpen.add(admission.party(), channel);
       if (halfOpen.size() > Math.min(MAX_HALF_OPEN, maxSockets - clients.size())) {
         evict(halfOpen.ofBusiestAddress().getFirst());
       }
@@ -76,27 +77,38 @@ public final class ConnectionLimiter {
    * Counts a half-open connection as a client's, or else closes it and returns false. Later calls
    * change nothing.
    */
-  public static boolean establish(Channel channel) {
+  public static boolean establish(Channel channel, String token) {
     Admission admission = channel.attr(ADMISSION).get();
-    return admission == null || admission.limiter().establish(channel, admission);
+    return admission == null || admission.limiter().promote(channel, token);
+  }
+
+  /** Lets a connection that needs no token stay half-open, until another needs its place. */
+  public static void waiveDeadline(Channel channel) {
+    Admission admission = channel.attr(ADMISSION).get();
+    if (admission != null) {
+      admission.deadline().cancel(false);
+    }
   }
 
   /** Stops counting a connection: one that has closed, or a broker's. */
   static void release(Channel channel) {
     Admission admission = channel.attr(ADMISSION).get();
     if (admission != null) {
-      admission.limiter().remove(channel, admission);
+      admission.limiter().remove(channel);
     }
   }
 
-  private synchronized boolean establish(Channel channel, Admission admission) {
-    if (!halfOpen.remove(admission.address(), channel)) {
-      return clients.contains(admission.address(), channel);
+  private synchronized boolean promote(Channel channel, String token) {
+    Admission admission = channel.attr(ADMISSION).get();
+    if (!halfOpen.remove(admission.party(), channel)) {
+      return clients.contains(admission.party(), channel);
     }
     admission.deadline().cancel(false);
+    String party = admission.party() + " " + token;
+    channel.attr(ADMISSION).set(new Admission(this, party, admission.deadline()));
     if (clients.size() == maxClients) {
       SequencedSet<Channel> busiest = clients.ofBusiestAddress();
-      boolean fair = clients.countOf(admission.address()) + 1 < busiest.size();
+      boolean fair = clients.countOf(party) + 1 < busiest.size();
       Channel closed = fair ? busiest.getLast() : channel;
       LOG.warn(
           "Closed a connection from {}, since the listener has its limit of {} clients.",
@@ -107,18 +119,19 @@ public final class ConnectionLimiter {
         return false;
       }
     }
-    clients.add(admission.address(), channel);
+    clients.add(party, channel);
     return true;
   }
 
-  private synchronized void remove(Channel channel, Admission admission) {
+  private synchronized void remove(Channel channel) {
+    Admission admission = channel.attr(ADMISSION).get();
     admission.deadline().cancel(false);
-    halfOpen.remove(admission.address(), channel);
-    clients.remove(admission.address(), channel);
+    halfOpen.remove(admission.party(), channel);
+    clients.remove(admission.party(), channel);
   }
 
   private synchronized void expire(Channel channel) {
-    if (halfOpen.contains(channel.attr(ADMISSION).get().address(), channel)) {
+    if (halfOpen.contains(channel.attr(ADMISSION).get().party(), channel)) {
       evict(channel);
     }
   }

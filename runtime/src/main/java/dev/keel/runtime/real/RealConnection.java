@@ -102,13 +102,13 @@ final class RealConnection implements Connection {
   }
 
   @Override
-  public boolean establish(boolean fromBroker) {
+  public boolean establish(boolean fromBroker, String token) {
     Channel socket = requireNonNull(channel);
     loop.post(socketLoop, this::readFreely);
     if (fromBroker) {
       ConnectionLimiter.release(socket);
     }
-    return fromBroker || ConnectionLimiter.establish(socket);
+    return fromBroker || ConnectionLimiter.establish(socket, token);
   }
 
   @Override

@@ -229,11 +229,16 @@ public final class ServerConnection implements Connection.Handler {
   private boolean tryAccept() {
     if (!accepted && handler.accepts(this)) {
       accepted = true;
-      if (!connection.establish(broker() != null)) {
+      if (!connection.establish(broker() != null, tokenId())) {
         onClosed();
       }
     }
     return accepted;
+  }
+
+  private String tokenId() {
+    AccessSecret secret = secret();
+    return secret == null ? "" : Long.toString(secret.id());
   }
 
   private void onHello(Frame.Hello first) {
@@ -281,6 +286,9 @@ public final class ServerConnection implements Connection.Handler {
         result -> {
           openBytes -= weight;
           connections.opened(-weight, forVnode);
+          if (closed) {
+            return;
+          }
           Frame answer =
               switch (result) {
                 case Result.Ok<R>(var reply) ->

@@ -1,5 +1,6 @@
 package dev.keel.runtime.rpc;
 
+import dev.keel.runtime.HeapShare;
 import dev.keel.runtime.Loop;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,10 +16,10 @@ final class ServerConnections {
 
   private static final long MAX_OPEN_BYTES = 256 << 20;
 
-  /** Calls for vnodes may take one part in this many of the heap, since cursors decode large. */
-  private static final int VNODE_CALLS_HEAP_DIVISOR = 16;
-
-  /** A client may always have this much in progress, so that other clients cannot starve it. */
+  /**
+   * A client may always have this much in progress, so that other clients cannot starve it; or an
+   * equal part of the limit, if that is less.
+   */
   private static final long GUARANTEED_OPEN_BYTES = 16 << 10;
 
   private static final long MAX_BUFFERED_BYTES = 256 << 20;
@@ -31,7 +32,8 @@ final class ServerConnections {
   private final Map<ServerConnection, Integer> all = new LinkedHashMap<>();
 
   private final Loop loop;
-  private final long maxVnodeCallBytes;
+  private final long maxOpenBytes;
+  private final long maxBufferedBytes;
   private long openBytes;
   private long vnodeCallBytes;
   private long sinceReviewBytes;
@@ -39,7 +41,8 @@ final class ServerConnections {
 
   ServerConnections(Loop loop, long heapBytes) {
     this.loop = loop;
-    this.maxVnodeCallBytes = Math.min(MAX_OPEN_BYTES, heapBytes / VNODE_CALLS_HEAP_DIVISOR);
+    this.maxOpenBytes = HeapShare.of(MAX_OPEN_BYTES, heapBytes);
+    this.maxBufferedBytes = HeapShare.of(MAX_BUFFERED_BYTES, heapBytes);
   }
 
   void add(ServerConnection connection) {
@@ -56,12 +59,16 @@ final class ServerConnections {
 
   /** Whether one client may have this much in calls that are not answered yet. */
   boolean canAdmit(long clientOpenBytes) {
-    return openBytes < MAX_OPEN_BYTES || clientOpenBytes <= GUARANTEED_OPEN_BYTES;
+    return openBytes < maxOpenBytes || clientOpenBytes <= guaranteedBytes();
   }
 
   /** The same for a client's call for a vnode, or one that a broker may be making for a client. */
   boolean canAdmitForVnode(long callerOpenBytes) {
-    return vnodeCallBytes < maxVnodeCallBytes || callerOpenBytes <= GUARANTEED_OPEN_BYTES;
+    return vnodeCallBytes < maxOpenBytes || callerOpenBytes <= guaranteedBytes();
+  }
+
+  private long guaranteedBytes() {
+    return Math.min(GUARANTEED_OPEN_BYTES, maxOpenBytes / Math.max(1, all.size()));
   }
 
   void opened(long bytes, boolean forVnode) {
@@ -100,7 +107,7 @@ final class ServerConnections {
     long bufferedBytes = stuck.stream().mapToLong(Stuck::bytes).sum();
     stuck.sort(Comparator.comparingInt(Stuck::reviews).thenComparingLong(Stuck::bytes));
     int closed = 0;
-    for (; bufferedBytes > MAX_BUFFERED_BYTES; closed++) {
+    for (; bufferedBytes > maxBufferedBytes; closed++) {
       bufferedBytes -= stuck.getLast().bytes();
       stuck.removeLast().connection().onClosed();
     }

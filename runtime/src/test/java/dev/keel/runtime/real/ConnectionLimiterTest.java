@@ -95,7 +95,7 @@ class ConnectionLimiterTest {
   @Test
   void onlyAHalfOpenConnectionTimesOut() {
     List<EmbeddedChannel> both = List.of(accept(NAT), accept(NAT));
-    ConnectionLimiter.establish(both.getLast());
+    ConnectionLimiter.establish(both.getLast(), "");
 
     for (EmbeddedChannel channel : both) {
       channel.advanceTimeBy(2, TimeUnit.HOURS);
@@ -109,7 +109,7 @@ class ConnectionLimiterTest {
     List<Channel> clients = new ArrayList<>();
     while (clients.size() < count) {
       clients.add(accept(host));
-      ConnectionLimiter.establish(clients.getLast());
+      ConnectionLimiter.establish(clients.getLast(), "");
     }
     return clients;
   }

@@ -39,7 +39,7 @@ final class Loopback implements AutoCloseable {
   void serve(Function<Connection, Connection.Handler> handlers) {
     Function<Connection, Connection.Handler> accept =
         connection -> {
-          connection.establish(true);
+          connection.establish(true, "");
           return handlers.apply(connection);
         };
     host.network()

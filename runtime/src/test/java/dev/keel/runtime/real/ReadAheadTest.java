@@ -69,7 +69,7 @@ class ReadAheadTest {
     long sentBytes = sendEmptyFramesUntilStalled(4 << 20);
     assertThat(frames.availablePermits() * Integer.BYTES).isLessThan(100 << 10);
 
-    data.execute(() -> connection.establish(false));
+    data.execute(() -> connection.establish(false, ""));
     frames.acquire((int) (sentBytes / Integer.BYTES));
   }
 
@@ -77,7 +77,7 @@ class ReadAheadTest {
   void theFramesThatWaitForAStuckLoopAreBoundedHoweverManySocketsSendThem() throws Exception {
     for (int i = 0; i < 100; i++) {
       Connection connection = connect();
-      CompletableFuture.runAsync(() -> connection.establish(false), data::execute).join();
+      CompletableFuture.runAsync(() -> connection.establish(false, ""), data::execute).join();
     }
     CompletableFuture.runAsync(() -> {}, data::execute).join();
     data.execute(unstuck::join);

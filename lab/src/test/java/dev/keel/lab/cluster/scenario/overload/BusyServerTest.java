@@ -64,6 +64,10 @@ class BusyServerTest {
 
   @BeforeEach
   void serveOnePieceOfWorkATurn() {
+    serve(Long.MAX_VALUE);
+  }
+
+  private void serve(long heapBytes) {
     Host host = server.start();
     Loop loop = host.newLoop("server");
     FairQueue fairQueue = new FairQueue(loop, 1, Duration.ofMillis(500));
@@ -81,7 +85,8 @@ class BusyServerTest {
         };
     loop.execute(
         () -> {
-          RpcServer accepting = new RpcServer(loop, new DiskId(1), WatermarkExchange.NONE, handler);
+          RpcServer accepting =
+              new RpcServer(loop, new DiskId(1), WatermarkExchange.NONE, handler, heapBytes);
           host.network()
               .listen(ADDRESS, Map.of(Plane.DATA, new Network.Acceptor(loop, accepting::accept)));
         });
@@ -121,6 +126,25 @@ class BusyServerTest {
         .filteredOn(CompletableFuture::isDone)
         .allMatch(call -> isOverloaded(call.join()));
     assertThat(modest).matches(this::isOk);
+  }
+
+  @Test
+  void thousandsOfModestClientsAreBoundedTogetherOnASmallHeap() {
+    server.kill();
+    serve(512 << 20);
+    var small =
+        new Produce(
+            new SegmentId(new TopicId(1), 1),
+            new ProducerId(1),
+            0,
+            new long[] {1},
+            Bytes.wrap(new byte[15 << 10]));
+
+    var calls = Stream.generate(() -> new Client().call(small)).limit(6_000).toList();
+    world.runFor(Duration.ofMillis(100));
+
+    long held = calls.stream().filter(call -> !call.isDone()).count();
+    assertThat(held * small.records().length()).isBetween(16L << 20, 64L << 20);
   }
 
   @Test
