@@ -87,6 +87,7 @@ final class ControlPlane implements RpcHandler {
   private final FairQueue topicRequests;
   private final FairQueue groupRequests;
   private final FairQueue heartbeats;
+  private final FairQueue routeRequests;
   private final RpcServer server;
   private @Nullable ClusterView view;
 
@@ -152,6 +153,7 @@ final class ControlPlane implements RpcHandler {
     this.topicRequests = new FairQueue(loop, MAX_REQUESTS_PER_TURN, RequestWaits.CONTROL_QUEUE);
     this.groupRequests = new FairQueue(loop, MAX_REQUESTS_PER_TURN, RequestWaits.CONTROL_QUEUE);
     this.heartbeats = new FairQueue(loop, 2L * Heartbeat.MAX_BEATS, RequestWaits.CONTROL_QUEUE);
+    this.routeRequests = new FairQueue(loop, MAX_REQUESTS_PER_TURN, RequestWaits.CONTROL_QUEUE);
     this.server =
         new RpcServer(
             loop,
@@ -232,7 +234,8 @@ final class ControlPlane implements RpcHandler {
   /**
    * Passes clients' vnode requests through fair queues, so that Raft, other brokers and heartbeats
    * never wait behind a burst of them. Topics and groups have separate queues, so that look-ups,
-   * which delay records, never wait behind commits. Heartbeats have a third.
+   * which delay records, never wait behind commits. Heartbeats have a third, and questions about
+   * routes a fourth.
    *
    * @param reply carries later notices back to the client
    */
@@ -251,6 +254,12 @@ final class ControlPlane implements RpcHandler {
       }
     } else if (request instanceof Heartbeat heartbeat) {
       heartbeats.submit(caller, heartbeat.beats().size(), done, () -> handle(request, reply, done));
+    } else if (caller.broker() == null && routesIn(request) > 0) {
+      routeRequests.submit(
+          caller,
+          Math.ceilDiv(routesIn(request), ITEMS_PER_REQUEST),
+          done,
+          () -> handle(request, reply, done));
     } else {
       handle(request, reply, done);
     }
@@ -263,6 +272,14 @@ final class ControlPlane implements RpcHandler {
     } else {
       quorumGate.pass(done, enqueue);
     }
+  }
+
+  private static int routesIn(Request<?> request) {
+    return switch (request) {
+      case ClusterRequest.GetRoutes routes -> 1 + routes.hashes().size() + routes.brokers().size();
+      case FindLeader find -> 1 + find.sameLeader().size();
+      default -> 0;
+    };
   }
 
   private Callback<?> timed(Request<?> request, Callback<?> done) {
