@@ -2,6 +2,7 @@ package dev.keel.lab.fuzz;
 
 import dev.keel.client.GroupConsumer;
 import dev.keel.client.Producer;
+import dev.keel.client.ProducerOptions;
 import dev.keel.client.Start;
 import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.common.Bytes;
@@ -10,6 +11,10 @@ import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.VersionRange;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.RecentBatches;
+import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.wire.BetweenBrokers;
 import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.protocol.wire.Frame;
@@ -114,6 +119,18 @@ final class RequestFuzzer implements Fuzzer {
           cluster.await(honest.keel().join(FuzzedCluster.GROUP, List.of(topic), Start.EARLIEST)));
       cluster.runFor(Duration.ofMillis(300));
       cluster.await(admin.describeGroup(FuzzedCluster.GROUP));
+      learnRareRequests(cluster.await(admin.describeTopic(topic)));
+    }
+
+    /** These name a producer or a topic's id, which the input would seldom guess. */
+    private void learnRareRequests(TopicDescription topic) {
+      Producer named = honest.keel().producer(ProducerOptions.DEFAULT.named("feed", 1));
+      cluster.await(named.send(FuzzedCluster.TOPIC, "a", "value"));
+      ProducerId name = ProducerId.named("feed");
+      values.learn(new TopicRequest.NoteBatch(topic.name(), name, new RecentBatches.End(2, 0)));
+      values.learn(
+          new TopicRequest.FindResent(
+              topic.name(), topic.id(), Map.of(name, 1L), StepFunction.ZERO, Long.MAX_VALUE));
     }
 
     /** Publishes, polls and commits, whatever fails, so that there are valid requests to alter. */
