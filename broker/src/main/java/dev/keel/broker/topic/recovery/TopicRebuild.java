@@ -18,7 +18,6 @@ import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.segment.ProducerId;
-import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -122,10 +121,15 @@ final class TopicRebuild {
         chain.predecessors());
   }
 
-  /** A segment of which no copy survives may have followed the last one seen, even after a jump. */
+  /** An earlier attempt at this recovery may have chosen it, and nobody has used it since. */
   private long firstUnusedPosition() {
     long highest = chain.highestPosition();
-    return highest + RestoreGap.longestAfter(highest) + 4 * Segment.MAX_RECORDS;
+    return topic.ranges().stream()
+        .filter(range -> range.id().number() >= context.topics().counterFloor())
+        .map(range -> range.segment().start())
+        .filter(start -> start == highest)
+        .findAny()
+        .orElseGet(() -> RestoreGap.beyondUnseenGaps(highest, context.loop().random()));
   }
 
   /** Any ranges would be right. These are the last that were seen, which suited the load. */

@@ -21,24 +21,40 @@ public final class RestoreGap {
   /** The spread halves with every 2^57 positions, so they last for billions of gaps. */
   private static final int HALVING_BITS = 57;
 
+  /** Of the longest kind, and so about twice as many in fact. */
+  private static final int UNSEEN_GAPS = 1024;
+
   private RestoreGap() {}
 
   /** The lowest start for the successors of these ranges, or 0 if they need no gap. */
   static long lowestStartAfter(
       List<ActiveRange> ranges, List<SegmentEnd> ends, RandomGenerator random) {
-    if (ends.stream().noneMatch(SegmentEnd::mayBeRolledBack)) {
-      return 0;
+    long limit =
+        ranges.stream().mapToLong(range -> range.segment().positionLimit()).max().orElseThrow();
+    if (ends.stream().anyMatch(SegmentEnd::mayBeRolledBack)) {
+      return beyond(limit, random);
     }
-    return beyond(
-        ranges.stream().mapToLong(range -> range.segment().positionLimit()).max().orElseThrow(),
-        random);
+    // A recovery that finds no successor takes a tail for records, so it must have ids of its own.
+    return ends.stream().allMatch(end -> end.tails().isEmpty()) ? 0 : limit;
+  }
+
+  /**
+   * Where a vnode's recovery goes on. A segment with no records leaves no copy, though readers have
+   * been at its start. So any number of gaps may have followed the last position that was seen.
+   */
+  public static long beyondUnseenGaps(long position, RandomGenerator random) {
+    long reached = position;
+    for (int gaps = 0; gaps < UNSEEN_GAPS; gaps++) {
+      reached += Segment.MAX_RECORDS + longestAfter(reached);
+    }
+    return beyond(reached, random);
   }
 
   static long beyond(long position, RandomGenerator random) {
     return position + 1 + random.nextLong(longestAfter(position));
   }
 
-  public static long longestAfter(long position) {
+  private static long longestAfter(long position) {
     return Math.max(Segment.MAX_RECORDS, FIRST_SPREAD >> (position >> HALVING_BITS));
   }
 }

@@ -38,7 +38,11 @@ final class DoomedVnode {
 
   /** The seed also chooses the survivor, which is the leader if it is a multiple of three. */
   DoomedVnode(int seed) {
-    cluster = new SimCluster(new World(seed), 8, 4, StorageSettings.TINY);
+    this(seed, 8);
+  }
+
+  DoomedVnode(int seed, int brokers) {
+    cluster = new SimCluster(new World(seed), brokers, 4, StorageSettings.TINY);
     ClusterMap map = cluster.await(cluster.admin().view()).map();
     ring = map.ring();
     id = ring.ownerOf(TOPIC);
@@ -81,12 +85,24 @@ final class DoomedVnode {
   }
 
   void loseAll() {
-    lose(Stream.concat(doomed.stream(), Stream.of(survivor)).toList());
+    lose(replicas());
+  }
+
+  List<SimBroker> replicas() {
+    return Stream.concat(doomed.stream(), Stream.of(survivor)).toList();
   }
 
   void lose(List<SimBroker> brokers) {
     brokers.forEach(broker -> broker.machine().cutPower());
     cluster.world().heal();
+    awaitLost(brokers);
+  }
+
+  /** They go on running, and clients still reach them. */
+  void cutOff(List<SimBroker> brokers) {
+    List<SimBroker> rest =
+        cluster.brokers().stream().filter(each -> !brokers.contains(each)).toList();
+    cluster.world().partition(machinesOf(brokers), machinesOf(rest));
     awaitLost(brokers);
   }
 

@@ -1,0 +1,79 @@
+package dev.keel.lab.cluster.scenario.recovery;
+
+import static dev.keel.lab.cluster.scenario.recovery.DoomedVnode.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.client.ReadRecord;
+import dev.keel.client.Start;
+import dev.keel.common.Cursor;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.segment.Segment;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Segments that leave no trace for a vnode's recovery have still given out cursors and ids. */
+class RecoveredPositionsTest {
+  private final DoomedVnode vnode = new DoomedVnode(2);
+  private final SimCluster cluster = vnode.cluster;
+
+  @BeforeEach
+  void create() {
+    cluster.createTopic(TOPIC);
+  }
+
+  @Test
+  void aCursorFromAfterManyIdleFailoversSkipsNothing() {
+    vnode.rollUntil(TOPIC, replicas -> Collections.disjoint(replicas, vnode.doomed));
+    vnode.publish(TOPIC, "a1");
+    for (int crashes = 0; crashes < 6; crashes++) {
+      cluster.read(TOPIC, Start.LATEST);
+      cluster.brokers().forEach(SimBroker::restart);
+      cluster.runFor(Duration.ofSeconds(5));
+    }
+    Cursor saved = cluster.read(TOPIC, Start.LATEST).cursor();
+
+    vnode.loseAll();
+    vnode.recover();
+
+    cluster.publish(TOPIC, "a2");
+    assertThat(cluster.readValues(TOPIC, Start.from(saved))).containsExactly("a2");
+  }
+
+  @Test
+  void aFailedWritersTailTakesNoIdOfALostSegment() {
+    List<SimBroker> lost = vnode.replicas();
+    SimBroker writer =
+        vnode
+            .rollUntil(
+                TOPIC,
+                replicas ->
+                    !lost.contains(replicas.getFirst()) && lost.containsAll(replicas.subList(1, 3)))
+            .getFirst();
+    vnode.publish(TOPIC, "a1");
+    Segment failed = cluster.describe(TOPIC).ranges().getFirst();
+    RawClient raw = new RawClient(cluster);
+    cluster.world().partition(List.of(writer.machine()), DoomedVnode.machinesOf(lost));
+    var unused = raw.produce(writer, failed, 0, 1, "a tail");
+    cluster.runFor(Duration.ofMillis(100));
+    writer.machine().cutPower();
+    cluster.world().heal();
+    vnode.rollUntil(TOPIC, lost::containsAll);
+    vnode.publish(TOPIC, "a2");
+    ReadRecord gone = cluster.read(TOPIC, Start.EARLIEST).records().getLast();
+
+    lost.forEach(broker -> broker.machine().cutPower());
+    writer.start();
+    vnode.awaitLost(lost);
+    vnode.recover();
+
+    assertThat(cluster.read(TOPIC, Start.EARLIEST).records())
+        .extracting(ReadRecord::id)
+        .isNotEmpty()
+        .doesNotContain(gone.id());
+  }
+}
