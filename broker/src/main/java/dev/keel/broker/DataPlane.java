@@ -101,6 +101,7 @@ final class DataPlane implements RpcHandler {
   private final RpcServer server;
   private final PeerWatcher watcher;
   private @Nullable ClusterView view;
+  private int absences;
 
   /**
    * @param control takes the requests that are not about records
@@ -224,10 +225,23 @@ final class DataPlane implements RpcHandler {
     } else if (request instanceof Produce && proof.hasExpired(loop.nanoTime())) {
       done.fail(MajorityProof.EXPIRED);
     } else if (request instanceof Produce) {
+      abandonIfBackFromAbsence();
       ClusterMap map = view.map();
       quorumGate.pass(done, () -> serve(caller, aboutRecords, map, done));
     } else {
+      abandonIfBackFromAbsence();
       loadAndServe(caller, aboutRecords, view.map(), done);
+    }
+  }
+
+  /**
+   * An operator may meanwhile have recovered a segment's vnode without any of its replicas, and the
+   * map that says so may be yet to come. What they acknowledged now would be lost.
+   */
+  private void abandonIfBackFromAbsence() {
+    if (absences != proof.absences()) {
+      absences = proof.absences();
+      writers.abandonEvery();
     }
   }
 

@@ -4,6 +4,7 @@ import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,8 @@ public final class MajorityProof {
   /** Empty while no proof is needed. */
   private volatile OptionalLong expiryNanos = OptionalLong.empty();
 
+  private final AtomicInteger absences = new AtomicInteger();
+
   /** Null unless the roster is so small that each request can wait for it. */
   private volatile QuorumGate.@Nullable Quorum quorumToAsk;
 
@@ -42,7 +45,15 @@ public final class MajorityProof {
     return expiry.isPresent() && nowNanos - expiry.getAsLong() >= 0;
   }
 
+  /** How often the proof has been renewed after it had been expired for as long as it is valid. */
+  public int absences() {
+    return absences.get();
+  }
+
   void extendTo(long nanos) {
+    if (hasExpired(nanos - 2 * VALID_FOR.toNanos())) {
+      absences.incrementAndGet();
+    }
     if (expiryNanos.isEmpty() || nanos - expiryNanos.getAsLong() > 0) {
       expiryNanos = OptionalLong.of(nanos);
     }

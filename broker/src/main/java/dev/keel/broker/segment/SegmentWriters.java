@@ -189,6 +189,10 @@ public final class SegmentWriters implements ConnectionPool.Listener {
     return stalls.hasStalled();
   }
 
+  public void abandonEvery() {
+    abandonAll(writer -> true);
+  }
+
   /** Abandons the segments whose vnodes have since been recovered, and may not know them. */
   public void abandonPredatingRecovery() {
     Ring ring = context.router().ring();

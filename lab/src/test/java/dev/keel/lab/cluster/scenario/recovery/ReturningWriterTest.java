@@ -1,0 +1,53 @@
+package dev.keel.lab.cluster.scenario.recovery;
+
+import static dev.keel.lab.cluster.scenario.recovery.DoomedVnode.TOPIC;
+
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.protocol.wire.Frame;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** All the replicas of a segment were cut off together while its vnode was recovered. */
+class ReturningWriterTest {
+  @Test
+  void theyAcknowledgeNothingBeforeTheyHaveTheNewMap() {
+    var vnode = new DoomedVnode(2, 12);
+    SimCluster cluster = vnode.cluster;
+    RawClient raw = new RawClient(cluster);
+    cluster.createTopic(TOPIC);
+    List<SimBroker> holders =
+        vnode.rollUntil(TOPIC, replicas -> Collections.disjoint(replicas, vnode.replicas()));
+    vnode.publish(TOPIC, "a1");
+    Segment old = cluster.describe(TOPIC).ranges().getFirst();
+    List<SimBroker> away = Stream.concat(holders.stream(), vnode.doomed.stream()).toList();
+    vnode.cutOff(away);
+    cluster.await(vnode.beginRecovery());
+
+    Set<String> delayed = new HashSet<>();
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              if (Frame.CODEC.decode(sent.frame()) instanceof Frame.Call call
+                  && call.request() instanceof ClusterRequest.PullMap
+                  && delayed.add(sent.from())) {
+                sent.hold(Duration.ofSeconds(10));
+              }
+            });
+    cluster.world().heal();
+
+    for (int i = 0; i < 500; i++) {
+      cluster.awaitFailure(raw.produce(holders.getFirst(), old, 0, 1, "a2"));
+      cluster.runFor(Duration.ofMillis(20));
+    }
+  }
+}
