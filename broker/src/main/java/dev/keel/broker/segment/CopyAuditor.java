@@ -8,6 +8,7 @@ import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.SegmentDescriptor;
@@ -154,6 +155,12 @@ public final class CopyAuditor {
     private final List<Asked> batch;
     private final List<SegmentId> copies = List.copyOf(auditing.keySet());
     private final Set<TopicId> unclaimed = new HashSet<>();
+    private final List<Segment> beforeRecovery =
+        copies.stream()
+            .flatMap(copy -> Stream.ofNullable(SegmentDescriptor.decode(store.descriptor(copy))))
+            .filter(context::predatesRecovery)
+            .map(SegmentDescriptor::segment)
+            .toList();
     private boolean over;
 
     Inquiry(List<Asked> batch) {
@@ -170,7 +177,11 @@ public final class CopyAuditor {
                   .router()
                   .call(
                       new FindNeededCopies(
-                          vnode.id(), context.self(), copies, ring.lastHashOf(vnode)),
+                          vnode.id(),
+                          context.self(),
+                          copies,
+                          ring.lastHashOf(vnode),
+                          beforeRecovery),
                       REQUEST_TIMEOUT,
                       result -> {
                         if (!over && result instanceof Result.Ok<Needed>(var answer)) {

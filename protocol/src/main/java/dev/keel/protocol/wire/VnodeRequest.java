@@ -11,6 +11,7 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.search.GroupHit;
 import dev.keel.protocol.search.SearchQuery;
 import dev.keel.protocol.search.TopicHit;
+import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.SegmentLoad;
@@ -137,9 +138,19 @@ public sealed interface VnodeRequest<R> extends Request<R>
     public record Accepted(List<SegmentId> segments) {}
   }
 
-  /** Asks which of a broker's copies this vnode needs. */
+  /**
+   * Asks which of a broker's copies this vnode needs.
+   *
+   * @param beforeRecovery those of the copies that are older than a recovery of their vnode, which
+   *     may never have heard of them
+   */
   @Tag(430)
-  record FindNeededCopies(VnodeId vnode, DiskId holder, List<SegmentId> copies, long lastHash)
+  record FindNeededCopies(
+      VnodeId vnode,
+      DiskId holder,
+      List<SegmentId> copies,
+      long lastHash,
+      List<Segment> beforeRecovery)
       implements ById<FindNeededCopies.Needed>, BetweenBrokers {
     /**
      * The answer.

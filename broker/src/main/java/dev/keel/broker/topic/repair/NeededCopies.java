@@ -3,6 +3,9 @@ package dev.keel.broker.topic.repair;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.state.PossibleTail;
+import dev.keel.broker.topic.state.RecoveryStep;
+import dev.keel.broker.topic.state.RecoveryStep.Finding;
 import dev.keel.broker.topic.state.SealedSegment;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicCommand;
@@ -10,8 +13,10 @@ import dev.keel.broker.topic.state.TopicStateMachine;
 import dev.keel.common.Done;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ZoneRule;
+import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.wire.DataRequest.ConfirmCopies;
@@ -38,6 +43,7 @@ public final class NeededCopies {
   private final TopicStateMachine topics;
   private final DiskId holder;
   private final List<SegmentId> copies;
+  private final List<Segment> beforeRecovery;
   private final Set<SegmentId> needed = new LinkedHashSet<>();
   private final Set<TopicId> owned = new LinkedHashSet<>();
 
@@ -51,10 +57,46 @@ public final class NeededCopies {
     this.topics = context.topics();
     this.holder = request.holder();
     this.copies = request.copies();
+    this.beforeRecovery = request.beforeRecovery();
   }
 
   /** Must follow a ReadIndex round. */
   public void find(Callback<Needed> done) {
+    Map<TopicId, List<Finding>> tails = new LinkedHashMap<>();
+    for (Segment segment : beforeRecovery) {
+      if (wasMissedByRecovery(segment)) {
+        tails
+            .computeIfAbsent(segment.id().topic(), absent -> new ArrayList<>())
+            .add(
+                new Finding.Tail(
+                    new PossibleTail(segment.id(), holder, segment.start(), List.of())));
+      }
+    }
+    Gather.<TopicId, Done>all(
+        List.copyOf(tails.keySet()),
+        (topic, listed) ->
+            context
+                .leadership()
+                .propose(
+                    new TopicCommand.Recover(
+                        new RecoveryStep.Adopt(topic, requireNonNull(tails.get(topic)))),
+                    listed),
+        done.delegateFailure(all -> checkCopies(done)));
+  }
+
+  /** All of such a copy is an orphaned tail, unless retention has passed it. */
+  private boolean wasMissedByRecovery(Segment segment) {
+    SegmentId id = segment.id();
+    Topic topic = topics.find(id.topic());
+    return topic != null
+        && id.number() < topics.counterFloor()
+        && topics.sealed(id) == null
+        && !topics.tails().isHeldBy(holder, id)
+        && !topics.replicaTasks().hasPendingTask(holder, id)
+        && KeySet.of(segment.keys()).select(topic.floor()).lowest() <= segment.start();
+  }
+
+  private void checkCopies(Callback<Needed> done) {
     copies.forEach(this::checkMetadata);
     Map<DiskId, Map<SegmentId, Long>> questions = new LinkedHashMap<>();
     for (SealedSegment segment : unlisted) {

@@ -39,8 +39,12 @@ final class RecoveryApplier {
                   ? topic
                   : topics.make(declare.name(), declare.topic(), declare.settings()),
               declare.settings());
-      case RecoveryStep.Adopt adopt ->
-          adopt.findings().forEach(finding -> adopt(requireNonNull(topic), finding));
+      case RecoveryStep.Adopt adopt -> {
+        // A returning broker's tails come while the vnode serves, so the topic may be gone.
+        if (topic != null) {
+          adopt.findings().forEach(finding -> adopt(topic, finding));
+        }
+      }
       case RecoveryStep.Reopen reopen -> reopen(requireNonNull(topic), reopen);
     }
     return Result.ok(Done.DONE);

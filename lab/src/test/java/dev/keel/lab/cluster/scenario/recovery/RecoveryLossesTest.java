@@ -34,6 +34,7 @@ import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.Notice;
+import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -164,6 +165,29 @@ class RecoveryLossesTest {
         .containsExactly("a2");
   }
 
+  @ParameterizedTest(name = "lost: {0}")
+  @ValueSource(booleans = {false, true})
+  @ExpectedToFail(bug = 171, with = "told of a gap", cases = 2)
+  void aReaderIsToldIfAndOnlyIfTheLastRecordsAreLost(boolean lost) {
+    vnode.leaveSurvivorBehind();
+    List<SimBroker> holders =
+        vnode.rollUntil(
+            TOPIC,
+            replicas -> replicas.containsAll(vnode.doomed) && !replicas.contains(vnode.survivor));
+    if (lost) {
+      vnode.publish(TOPIC, "a2");
+    }
+    vnode.lose(holders);
+    vnode.recover();
+    cluster.publish(TOPIC, "a3");
+
+    Reader reader = cluster.await(cluster.client().read(TOPIC, Start.EARLIEST));
+    cluster.await(reader.poll(1, WAIT));
+    var next = reader.poll(1, WAIT);
+    cluster.runUntil(next::isDone);
+    assertThat(next.isCompletedExceptionally()).as("told of a gap").isEqualTo(lost);
+  }
+
   @ParameterizedTest(name = "of a known topic: {0}")
   @ValueSource(booleans = {true, false})
   void aCopyThatTheRecoveryNeverHeardOfIsKept(boolean known) {
@@ -190,6 +214,11 @@ class RecoveryLossesTest {
                             .await(raw.send(holder, new DataRequest.GetCopyEnd(unheard.id())))
                             .position())
                     .isEqualTo(unheard.start() + 1));
+    if (known) {
+      OrphanedTail tail = vnode.awaitRepair().orphanedTails().getFirst();
+      assertThat(SimCluster.valuesOf(cluster.await(cluster.admin().readOrphans(tail, tail.from()))))
+          .containsExactly("a2");
+    }
   }
 
   /** The two keep running, with a leader between them, and never get the new map. */
@@ -198,15 +227,7 @@ class RecoveryLossesTest {
     String group = vnode.inside("billing");
     RawClient raw = new RawClient(cluster);
     GroupDescription old = describeOnceJoined(group);
-    cluster
-        .world()
-        .partition(
-            DoomedVnode.machinesOf(vnode.doomed),
-            DoomedVnode.machinesOf(
-                cluster.brokers().stream()
-                    .filter(broker -> !vnode.doomed.contains(broker))
-                    .toList()));
-    vnode.awaitLost(vnode.doomed);
+    vnode.cutOff(vnode.doomed);
     vnode.recover();
     cluster.publish(TOPIC, "a2");
 

@@ -21,6 +21,7 @@ import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.topic.TopicDescription;
+import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -187,10 +188,17 @@ class StaleSurvivorTest {
     assertThat(tokenOf(group).generation().value()).isGreaterThan(before.generation().value());
   }
 
-  @Test
-  void aNamedProducersResendIsNotStoredTwice() {
+  @ParameterizedTest(name = "the survivor knows the name: {0}")
+  @ValueSource(booleans = {true, false})
+  @ExpectedToFail(bug = 172, with = "Expected a failure", cases = 2)
+  void aNamedProducersResendIsNotStoredTwice(boolean known) {
+    if (!known) {
+      vnode.leaveSurvivorBehind();
+    }
     cluster.await(named(0).send(TOPIC, "a", "a2"));
-    vnode.leaveSurvivorBehind();
+    if (known) {
+      vnode.leaveSurvivorBehind();
+    }
     cluster.await(named(1).send(TOPIC, "a", "a3"));
     vnode.roll(TOPIC);
     cluster.runFor(Duration.ofSeconds(3));
