@@ -117,7 +117,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [111](bugs/111-too-large-renumbers.md) | Python and Node stored records twice if a request was too large after a smaller one had gone unanswered | fixed |
 | [112](bugs/112-a-timeout-for-each-part.md) | In an outage, a Python or Node producer took a whole timeout for every few records | fixed |
 | [113](bugs/113-empty-page-before-the-end.md) | A Java reader's poll came back empty before it had reached the end | fixed |
-| [114](bugs/114-resent-records-in-a-tail.md) | A listed tail may end with records that their producer resent, and `republish` stores those twice | fixed |
+| [114](bugs/114-resent-records-in-a-tail.md) | A listed tail may end with records that their producer resent, and `republish` stores those twice | **open** |
 | [115](bugs/115-damage-inside-a-tail.md) | Damage inside an orphaned tail hid the intact records behind it | fixed |
 | [116](bugs/116-tail-of-the-last-second.md) | A tail is dropped unreported if its holder crashed within a second of the rolled-back writes | fixed |
 | [117](bugs/117-sound-brokers-stop-at-a-cold-start.md) | At a cold start, a minority of old copies made every sound broker stop and ask to be emptied | fixed |
@@ -155,7 +155,13 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [149](bugs/149-two-clocks-ahead.md) | Two clocks of three that are ahead together delete young records | fixed |
 | [150](bugs/150-expiry-with-no-copy-left.md) | Keys that had no record in a deleted segment are called expired, if all its copies were gone | **open** |
 | [151](bugs/151-unheard-restore.md) | A named producer that meets no broker that it knew vouches for records that a restore took back | fixed |
+| [152](bugs/152-revocation-at-a-cut.md) | A revocation was confirmed though the brokers that went on serving never heard it | fixed |
+| [153](bugs/153-flood-of-views.md) | Any token stalled a broker by asking for the cluster's view over and over | fixed |
+| [154](bugs/154-stranger-behind-the-same-address.md) | A stranger behind the same address kept a client with a token out | fixed |
+| [155](bugs/155-allowances-add-up.md) | Small requests' allowances added up to more than the heap | fixed |
+| [156](bugs/156-location-outlives-its-key.md) | A reader that slept through the replacement of the bootstrap token was refused | fixed |
 | [157](bugs/157-reserve-drained-in-tiny-steps.md) | A write that kept failing for space drained the reserve in tiny steps, each with an fsync | fixed |
+| [158](bugs/158-search-for-resent-records.md) | The search for resent records read without a bound, and outside its token's quota | fixed |
 | [159](bugs/159-damaged-root-hides-a-file.md) | A damaged header or root of a sorted file hid all its intact records | fixed |
 | [160](bugs/160-scrub-of-the-page-cache.md) | The scrub of the checkpoint, catalog and identity files read the page cache | fixed |
 | [161](bugs/161-huge-journal-file.md) | A journal file that had outgrown the heap, or 2 GiB, would stop every start | fixed |
@@ -167,6 +173,8 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [173](bugs/173-offline-range-and-another-gateway.md) | An offline range stopped every key of a member that had changed gateways | fixed |
 | [174](bugs/174-too-many-signed-ends.md) | A member of over 32,000 ranges could not commit | fixed |
 | [175](bugs/175-cleared-tail-after-a-recovery.md) | A vnode's recovery lists a tail that the audit had dismissed | **open** |
+| [176](bugs/176-former-stand-ins.md) | Directories beneath two mount points took their brokers' ids, and kept acknowledged records from the cluster | fixed |
+| [177](bugs/177-old-failure-cuts-the-wait.md) | A failure of long ago cut short retention's wait for an unreadable segment | fixed |
 
 ## Before the numbered list
 

@@ -17,10 +17,11 @@ It also waited for ever for a broker that had left the roster. And its log advis
 - **Acknowledge only once a third broker has the watermark.** With three brokers, none may then be down.
 - **Put the records back when the witness returns.** Readers have passed them by then, and later records of their keys are stored.
 
-A copy of either kind also passes if it lacks only Raft entries of the last second, and their other holder crashed within that second. For records that is [fixed](116-tail-of-the-last-second.md).
+**Open too:** a copy of either kind passes if it lacks only Raft entries of the last second, and their other holder crashed within that second. That holder has then saved no watermark that proves the rollback, and its log looks like one
+whose last entries were never committed, which Raft may overwrite. The [fix for records](116-tail-of-the-last-second.md) would serve: commit on two of three only once they have saved each other's watermarks. It was not built for Raft.
 
 What could be done is done: a start waits for every peer that seems alive, [no position is used twice](98-late-rollback-reuses-positions.md), and the records are kept and listed as an orphaned tail once the witness returns.
 
-**Test:** `CopiedDirectoryTest`, `CopiedDirectoryAmongManyTest` and `DirectoryStampTest`. For a volume, `LateRollbackTest.theLogKeepsThoseRecords` is expected to fail. `RolledBackDiskTest` is its control, with the witness up.
+**Test:** `CopiedDirectoryTest`, `CopiedDirectoryAmongManyTest` and `DirectoryStampTest`. For a volume, `LateRollbackTest.theLogKeepsThoseRecords` is expected to fail. `RolledBackDiskTest` is its control, with the witness up. For Raft entries, the second run of `RolledBackRaftEntryTest` is expected to fail.
 
 **Cost:** a directory that was moved by copying, or whose files were given another owner, mode or label, waits at one start for all brokers, even lost ones that are not yet rebuilt, or for an operator. Format: two more files.

@@ -4,11 +4,16 @@
 
 **Cause:** A copy does not say which of its records were acknowledged. It needs a revival or a restored disk, since no other tail is listed.
 
-**Fix:** `republish` searches the later segments for the tail's producers (`ResentRecordSearch`). A batch keeps only its last number, but that bounds the number of each of its records. A record is left out only if
+**Fix, for a producer's own resends and most by a successor:** `republish` searches the later segments for the tail's producers (`ResentRecordSearch`). A batch keeps only its last number, but that bounds the number of each of its records. A record is left out only if
 its bound proves it a resend and its contents are equal too, so none is lost on a guess. A producer now keeps the ends of its batches when it resends, which makes the bound decide for each of its own resends.
 
-Some resends are still stored twice: those that come over an hour after the range's first later record, or after the command; and those that a named producer's successor batches with new records while it also writes other ranges.
+The search covers an hour from the range's first later record, and 26 hours if the tail has a named producer, whose successor may come a day later.
 
-**Test:** `OrphanedTailTest.aRecordThatItsProducerResentIsNotAmongThem` and `anEqualRecordThatWasAcknowledgedIsStillAmongThem`.
+**Open:** for some resends by a named producer's successor. Fixes seem possible, and were not built:
 
-**Cost:** `republish` has the vnode's leader read up to an hour of the range. A resend is not merged into larger batches. Protocol: `FindResent`.
+- **After the command**, or after those 26 hours. The republished record bears the command's name, so the topic takes the resend for new. The command could first raise the floor of each name in the tail, and the resend would then end as unknown.
+- **In one batch with new records, while it also writes other ranges.** The bound is then too high. The stored batch is the same as if the successor had skipped that number and sent an equal record under the next, and leaving that one out would lose it. To tell them apart a batch must store each record's number, which changes the record format.
+
+**Test:** `OrphanedTailTest.aRecordThatItsProducerResentIsNotAmongThem` and `anEqualRecordThatWasAcknowledgedIsStillAmongThem`. `SuccessorsResendTest`, two of whose runs are expected to fail.
+
+**Cost:** `republish` has the vnode's leader read up to an hour of the range, or 26 for a named producer. A producer's id now shows whether it is named, so the hashed ids of an older build do not match. A resend is not merged into larger batches. Protocol: `FindResent`.

@@ -20,6 +20,11 @@ public record ProducerId(long value) implements Comparable<ProducerId> {
     return new ProducerId(random.nextLong() >>> 1);
   }
 
+  /** Both hashes below keep the sign. */
+  public boolean isNamed() {
+    return value < 0;
+  }
+
   /** The identity in the batches of one {@link NameClaim#incarnation} of this name. */
   public ProducerId in(long incarnation) {
     return hashedWith(ByteBuffer.allocate(Long.BYTES).putLong(incarnation).array());
@@ -35,7 +40,8 @@ public record ProducerId(long value) implements Comparable<ProducerId> {
     try {
       MessageDigest sha = MessageDigest.getInstance("SHA-256");
       sha.update(ByteBuffer.allocate(Long.BYTES).putLong(value).array());
-      return new ProducerId(ByteBuffer.wrap(sha.digest(suffix)).getLong());
+      long hash = ByteBuffer.wrap(sha.digest(suffix)).getLong();
+      return new ProducerId((hash & Long.MAX_VALUE) | (value & Long.MIN_VALUE));
     } catch (NoSuchAlgorithmException impossible) {
       throw new AssertionError(impossible);
     }

@@ -33,6 +33,9 @@ final class ResentRecordSearch {
   /** How far the search goes beyond the first later record: the longest that a producer retries. */
   private static final long SPAN_MILLIS = Duration.ofHours(1).toMillis();
 
+  /** A named producer's successor may resend for as long as the name is remembered. */
+  private static final long NAMED_SPAN_MILLIS = Duration.ofHours(26).toMillis();
+
   private record Contents(
       ProducerId producer, Bytes key, Bytes value, Map<String, String> headers) {
     static Contents of(Batch batch, ReadRecord record) {
@@ -78,7 +81,11 @@ final class ResentRecordSearch {
       match();
       return;
     }
-    long untilMillis = Math.min(firstMillis, Long.MAX_VALUE - SPAN_MILLIS) + SPAN_MILLIS;
+    long span =
+        lastSequences.keySet().stream().anyMatch(ProducerId::isNamed)
+            ? NAMED_SPAN_MILLIS
+            : SPAN_MILLIS;
+    long untilMillis = Math.min(firstMillis, Long.MAX_VALUE - span) + span;
     session.call(
         new FindResent(tail.topic(), tail.segment().topic(), lastSequences, from, untilMillis),
         done.delegateFailure(
