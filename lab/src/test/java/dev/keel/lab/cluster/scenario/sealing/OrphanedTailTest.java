@@ -191,6 +191,8 @@ class OrphanedTailTest {
     cluster.runFor(WHILE);
     Drive.Copy backup = follower.machine().drive().copy();
     writer.machine().drive().setUsualFlush(WHILE, WHILE);
+    // So only the writer can pass one follower's watermark to the other.
+    cluster.world().cut(follower.machine(), bystander.machine());
     cluster.publish("arrivals", "a2");
     cluster.brokers().forEach(broker -> broker.machine().cutPower());
     follower.machine().drive().restore(backup);
