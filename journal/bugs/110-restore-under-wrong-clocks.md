@@ -14,6 +14,7 @@ Two limits remain:
 - **Chance.** A stale cursor passes if it falls where the new history has been: its keys' records and 2^29 for each gap, in a spread that starts at 2^54 and is 2^48 after a thousand gaps. That is one in 30 million at first, and one in 500,000 then.
   The spread shrinks so that positions last for billions of gaps.
 - **Memory.** A range remembers 1,024 gaps above its floor. A stale cursor that is first used after so many further failovers, within the retention, is served.
+  A gap takes roughly 90 bytes of its vnode's heap, which no budget counts, and an idle range keeps one for each crash of its writer.
 
 **Test:** `RestoreUnderWrongClocksTest`, `RestoredClusterCursorsTest`, `CommitCoverageTest.aCursorOfRecordsThatARestoreTookBackHasLostItsKeysToo` and `RestoreGapTest`.
 

@@ -138,7 +138,6 @@ final class InFlightWindow {
 
   private void halve() {
     halvings++;
-
     windowBytes = Math.max(Math.min(windowBytes, inFlightBytes) / 2, MIN_WINDOW_BYTES);
   }
 

@@ -32,9 +32,10 @@ final class ProducePipeline {
 
   /**
    * Small records should wait and form larger batches. Large batches gain nothing by waiting,
-   * unless the broker is overloaded.
+   * unless the broker is overloaded. Their acknowledgment may take two flushes in turn, of the
+   * records and of the watermarks, so twice as many are needed to keep a disk busy.
    */
-  private static final int MAX_LARGE_BATCHES_IN_FLIGHT = 12;
+  private static final int MAX_LARGE_BATCHES_IN_FLIGHT = 2 * MAX_BATCHES_IN_FLIGHT;
 
   private static final int LARGE_BATCH_BYTES = 128 << 10;
   private static final int PACKING_BYTES = 12;
