@@ -170,11 +170,18 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [164](bugs/164-gate-behind-the-fair-queue.md) | With four to nine brokers, groups' requests escaped the fair queue | fixed |
 | [165](bugs/165-roster-names-topics.md) | Any token could read the names of the topics in `--kafka-partitions` | fixed |
 | [166](bugs/166-change-of-leader-reorders.md) | A change of leader reorders a Kafka producer without idempotence, though nothing is retried | **open** |
+| [167](bugs/167-recovery-below-live-cursors.md) | A vnode's recovery could go on below live cursors, so a group skipped new records | fixed |
+| [168](bugs/168-segment-cut-off-through-a-recovery.md) | Replicas that were cut off through a vnode's recovery acknowledged records that were lost | fixed |
+| [169](bugs/169-tail-takes-lost-ids.md) | A recovery gave a failed writer's unacknowledged records the ids of others | fixed |
+| [170](bugs/170-unseen-segment-not-listed.md) | A segment that a recovery never saw could not be read when its broker returned | fixed |
+| [171](bugs/171-silent-loss-at-the-end.md) | Readers are not told of records that a recovery or a revival gives up at the very end of a range | **open** |
+| [172](bugs/172-name-unknown-to-the-survivor.md) | After a vnode's recovery, the resend of a name that the survivor lacks is stored twice | **open** |
 | [173](bugs/173-offline-range-and-another-gateway.md) | An offline range stopped every key of a member that had changed gateways | fixed |
 | [174](bugs/174-too-many-signed-ends.md) | A member of over 32,000 ranges could not commit | fixed |
 | [175](bugs/175-cleared-tail-after-a-recovery.md) | A vnode's recovery lists a tail that the audit had dismissed | **open** |
 | [176](bugs/176-former-stand-ins.md) | Directories beneath two mount points took their brokers' ids, and kept acknowledged records from the cluster | fixed |
 | [177](bugs/177-old-failure-cuts-the-wait.md) | A failure of long ago cut short retention's wait for an unreadable segment | fixed |
+| [178](bugs/178-one-pass-for-a-view.md) | An administrative command gives up on a sound cluster whose first answer takes over 0.9 s | **open** |
 
 ## Before the numbered list
 
