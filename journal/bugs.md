@@ -181,7 +181,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [175](bugs/175-cleared-tail-after-a-recovery.md) | A vnode's recovery lists a tail that the audit had dismissed | **open** |
 | [176](bugs/176-former-stand-ins.md) | Directories beneath two mount points took their brokers' ids, and kept acknowledged records from the cluster | fixed |
 | [177](bugs/177-old-failure-cuts-the-wait.md) | A failure of long ago cut short retention's wait for an unreadable segment | fixed |
-| [178](bugs/178-one-pass-for-a-view.md) | An administrative command gives up on a sound cluster whose first answer takes over 0.9 s | **open** |
+| [178](bugs/178-one-pass-for-a-view.md) | An administrative command gives up on a sound cluster whose first answer takes over 0.9 s | fixed |
 
 ## Before the numbered list
 

@@ -180,6 +180,12 @@ public final class ConnectionPool {
     }
   }
 
+  /** Whether the address has answered a dial, or may yet: it has not refused the last one. */
+  public boolean mayAnswer(Address address) {
+    PeerConnection connection = byAddress.get(address);
+    return connection != null && connection.hasSocket();
+  }
+
   public boolean isUp(DiskId peer) {
     PeerConnection connection = byDisk.get(peer);
     return connection != null && connection.isUp();

@@ -152,6 +152,10 @@ final class PeerConnection implements Connection.Handler {
   }
 
   /** Whether it was last lost through silence, and not because its socket closed. */
+  boolean hasSocket() {
+    return socket != null;
+  }
+
   boolean wentSilent() {
     return wentSilent;
   }

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -52,6 +53,9 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
   private static final Duration SEED_HEAD_START = Duration.ofMillis(150);
 
   private static final Duration KNOWN_BROKER_HEAD_START = Duration.ofMillis(500);
+
+  private static final Duration FIRST_CONTACT_LIMIT = Duration.ofSeconds(5);
+  private static final Duration FIRST_CONTACT_PAUSE = Duration.ofMillis(500);
 
   private record Waiter(long hash, Callback<VnodeId> done) {}
 
@@ -302,10 +306,39 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
     return list;
   }
 
+  /** A first dial can outlast a call's timeout, as with TLS on a long link, so it is waited for. */
+  private <R> void ask(
+      List<DiskId> first,
+      List<Address> then,
+      Request<R> request,
+      Function<R, Result<R>> accept,
+      Callback<R> done) {
+    long deadline = session.loop().nanoTime() + FIRST_CONTACT_LIMIT.toNanos();
+    retryFirstContact(answer -> askEach(first, then, request, accept, answer), deadline, done);
+  }
+
+  private <R> void retryFirstContact(Consumer<Callback<R>> pass, long deadline, Callback<R> done) {
+    pass.accept(
+        Callback.of(
+            done::ok,
+            failure -> {
+              if (latest == null
+                  && failure.equals(nobodyAnswers())
+                  && seeds.stream().anyMatch(session.connections()::mayAnswer)
+                  && session.loop().nanoTime() - deadline < 0) {
+                session
+                    .loop()
+                    .schedule(FIRST_CONTACT_PAUSE, () -> retryFirstContact(pass, deadline, done));
+              } else {
+                done.fail(failure);
+              }
+            }));
+  }
+
   /**
    * Tries some brokers, then some seeds, and then a few other brokers in case the seeds have gone.
    */
-  private <R> void ask(
+  private <R> void askEach(
       List<DiskId> first,
       List<Address> then,
       Request<R> request,

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,7 +31,6 @@ class DistantOperatorTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 178, with = "No broker answers")
   void andSeeTheCluster() {
     var view = distant.keel().clusterAdmin().view();
     cluster.runUntil(view::isDone);
