@@ -67,8 +67,7 @@ groups:
           description: >-
             Other brokers have taken over its work, and one broker's failure loses nothing. Read the end of its log, and
             start it again: with its directory if that is intact, or else with an empty one, but never from a backup.
-            Stop no other broker until nothing is under-replicated. If it runs and answers 503, it is in a minority,
-            where only the bootstrap token works.
+            Stop no other broker until nothing is under-replicated.
 
       - alert: KeelBrokerLost
         expr: max by (job) (keel_cluster_brokers{state="lost"}) > 0

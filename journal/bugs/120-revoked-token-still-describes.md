@@ -14,4 +14,4 @@ ones that have revoked a token, so there one promise must yield, and it is S8.
 
 **Test:** `TokenRevocationTest`: `noBrokerDescribesItsClusterToARevokedToken`, and the four after it. `AuthenticatorTest` for the gateways.
 
-**Cost:** in a minority, the console, `keel cluster status` and `/metrics` need the bootstrap token, and nothing can be revoked. Prometheus then reports the broker as not scraped. A client whose seeds are all in a minority learns no routes from them.
+**Cost:** in a minority, the console, `keel cluster status` and `/metrics` need the bootstrap token, and nothing can be revoked. Another token gets only the metric that says so, which keeps the alert on a minority working (`HttpAuthorizerTest.aMinorityStillTellsAScraperThatItIsOne`). A client whose seeds are all in a minority learns no routes from them.

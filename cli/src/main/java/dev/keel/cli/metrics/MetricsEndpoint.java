@@ -54,7 +54,12 @@ public final class MetricsEndpoint {
     return new HttpRoute(
         "GET",
         "/metrics",
-        RouteAccess.cluster(Right.DESCRIBE),
+        // The alert on a minority must fire, though it cannot tell whether the token is revoked.
+        RouteAccess.cluster(Right.DESCRIBE)
+            .answeringInMinority(
+                new RawBody(
+                    "text/plain; version=0.0.4; charset=utf-8",
+                    Bytes.utf8("keel_broker_condition{condition=\"minority\"} 1\n"))),
         request -> {
           CompletableFuture<Done> sampled = new CompletableFuture<>();
           sampler.accept(() -> sampled.complete(Done.DONE));

@@ -1,5 +1,6 @@
 package dev.keel.gateway.http;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.protocol.access.Permission;
 import dev.keel.protocol.access.Right;
@@ -51,7 +52,16 @@ record HttpAuthorizer(Authenticator authenticator, CrossSiteCheck crossSite, Str
     if (!route.access().needsToken()) {
       return route.handler().apply(anonymous);
     }
-    Principal caller = authenticate(head);
+    Principal caller;
+    try {
+      caller = authenticate(head);
+    } catch (KeelException refusal) {
+      RawBody instead = route.access().inMinority();
+      if (instead == null || refusal.code() != ErrorCode.MINORITY) {
+        throw refusal;
+      }
+      return PendingResponse.reading(CompletableFuture.completedFuture(instead));
+    }
     RoutedRequest request = anonymous.from(caller);
     if (!authenticator.isEnabled()) {
       return route.handler().apply(request);

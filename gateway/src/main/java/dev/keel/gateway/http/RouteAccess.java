@@ -10,9 +10,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param permission what the caller's access token must allow, given the path's names. Null if any
  *     token will do
+ * @param inMinority what a token that may have been revoked gets in place of a refusal. It must
+ *     tell no more than the refusal would
  */
 public record RouteAccess(
-    boolean needsToken, @Nullable Function<RoutedRequest, Permission> permission) {
+    boolean needsToken,
+    @Nullable Function<RoutedRequest, Permission> permission,
+    @Nullable RawBody inMinority) {
+
+  public RouteAccess(boolean needsToken, @Nullable Function<RoutedRequest, Permission> permission) {
+    this(needsToken, permission, null);
+  }
+
   /** For probes, and for files that are the same on every cluster. */
   public static final RouteAccess PUBLIC = new RouteAccess(false, null);
 
@@ -31,5 +40,9 @@ public record RouteAccess(
 
   public static RouteAccess cluster(Right right) {
     return new RouteAccess(true, request -> Permission.cluster(right));
+  }
+
+  public RouteAccess answeringInMinority(RawBody answer) {
+    return new RouteAccess(needsToken, permission, answer);
   }
 }

@@ -3,6 +3,7 @@ package dev.keel.gateway.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.Bytes;
 import dev.keel.common.Done;
 import dev.keel.protocol.access.AccessList;
 import dev.keel.protocol.access.AccessPolicy;
@@ -135,6 +136,18 @@ class HttpAuthorizerTest {
   }
 
   @Test
+  void aMinorityStillTellsAScraperThatItIsOne() throws IOException {
+    RawHttpClient caller = serve(withTokens);
+    withTokens.doubtTokensWhen(() -> Authenticator.IN_MINORITY);
+    String token = "Authorization: Bearer " + secret.reveal();
+
+    assertThat(caller.send(head("GET /t", token)).answer().status()).isEqualTo(503);
+    assertThat(caller.send(head("GET /t/metrics", token)).answer().body().asText())
+        .isEqualTo("minority");
+    assertThat(caller.ask("GET /t/metrics", "").status()).isEqualTo(401);
+  }
+
+  @Test
   void revokingATokenEndsItsLongPoll() throws IOException {
     RawHttpClient caller =
         serve(withTokens).send(head("GET /t/poll", "Authorization: Bearer " + secret.reveal()));
@@ -155,6 +168,12 @@ class HttpAuthorizerTest {
     RouteAccess access = RouteAccess.topic(Right.CONSUME);
     List<HttpRoute> routes =
         List.of(
+            new HttpRoute(
+                "GET",
+                "/{topic}/metrics",
+                access.answeringInMinority(
+                    new RawBody("application/json", Bytes.utf8("\"minority\""))),
+                request -> PendingResponse.reading(completedFuture("all"))),
             new HttpRoute(
                 "GET", "/{topic}", access, request -> PendingResponse.reading(completedFuture(""))),
             new HttpRoute(
