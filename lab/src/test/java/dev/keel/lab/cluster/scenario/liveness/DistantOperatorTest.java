@@ -2,9 +2,11 @@ package dev.keel.lab.cluster.scenario.liveness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -35,5 +37,19 @@ class DistantOperatorTest {
     var view = distant.keel().clusterAdmin().view();
     cluster.runUntil(view::isDone);
     assertThat(view).isCompleted();
+  }
+
+  @Test
+  void andBeginToRead() {
+    var reader = distant.keel().read("arrivals", Start.EARLIEST);
+    cluster.runUntil(reader::isDone);
+    assertThat(reader).isCompleted();
+  }
+
+  @Test
+  void andJoin() {
+    var member = distant.keel().join("g", List.of("arrivals"), Start.EARLIEST);
+    cluster.runUntil(member::isDone);
+    assertThat(member).isCompleted();
   }
 }
