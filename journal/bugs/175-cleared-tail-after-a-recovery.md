@@ -6,7 +6,7 @@ On the simulator the listed record is one that its producer had sent again, and 
 **Cause:** a verdict removes a tail's entry, and leaves the copy as long as it was. For the last sealed segment of each range, `SegmentChain.seal` records a tail with no witnesses for every copy that reaches beyond the end,
 even where the survivor has that very seal, and so has either the entry or its verdict. The audit lists every such tail. By the code, the same happens to one that an operator has republished and discarded.
 
-**Open:** no fix has been tried.
+**Fix:** a seal that the recovery keeps as the survivor has it gets no new tails. If the survivor lacks the seal, it lacks the verdict too, and a longer copy is listed to be safe.
 
 **Test:** `ClearedTailAfterRecoveryTest`. Its control has a later sealed segment.
 

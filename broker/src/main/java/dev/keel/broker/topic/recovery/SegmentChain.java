@@ -155,9 +155,8 @@ final class SegmentChain {
     List<Finding> result = new ArrayList<>();
     last.remove(segment.id().number());
     if (sealed != null && agreed == sealed.end()) {
-      result.addAll(relocate(sealed, found));
-      result.addAll(tails(segment.id(), agreed, found.reachingBeyond(agreed)));
-      return result;
+      // The survivor's seal recorded the longer copies, and it has any verdict on them.
+      return relocate(sealed, found);
     } else if (end > segment.start()) {
       result.add(found.sealedAt(end));
       keep(extentOf(segment, end));

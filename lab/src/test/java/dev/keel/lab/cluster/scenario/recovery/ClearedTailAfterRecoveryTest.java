@@ -7,7 +7,6 @@ import dev.keel.client.Producer;
 import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -42,7 +41,6 @@ class ClearedTailAfterRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 175, with = "listed as orphaned")
   void notOfTheLastSealedSegment() {
     recoverAndFindNoTail();
   }
