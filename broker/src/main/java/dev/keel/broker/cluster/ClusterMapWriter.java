@@ -145,9 +145,10 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
   }
 
   /** A recovered root does not know whom the old one removed. */
-  private static boolean mayHaveBeenRemoved(ClusterRequest.Register request, ClusterMap map) {
+  private boolean mayHaveBeenRemoved(ClusterRequest.Register request, ClusterMap map) {
     return !request.empty()
         && map.broker(request.broker().disk()).isEmpty()
+        && !state.hasTakenOff(request.broker().disk())
         && Era.of(map.epoch()).isAfter(Era.of(request.startEpoch()));
   }
 

@@ -42,7 +42,10 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
 
   private final Runnable onTokensChanged;
 
-  /** For each disk that left the roster on an operator's order, the first epoch without it. */
+  /**
+   * For each disk that left the roster on an operator's order, the first epoch without it. A
+   * recovered root also keeps those that left without one, as zero.
+   */
   private final SequencedMap<DiskId, Long> removals = new LinkedHashMap<>();
 
   private @Nullable ClusterMap map;
@@ -58,6 +61,11 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
 
   public @Nullable ClusterMap map() {
     return map;
+  }
+
+  /** Whether this root itself took the disk off the roster, and so knows why. */
+  public boolean hasTakenOff(DiskId disk) {
+    return removals.containsKey(disk);
   }
 
   @Override
@@ -89,6 +97,11 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
   }
 
   private Result<ClusterMap> replaceMap(ClusterMap old, ClusterMap next) {
+    if (old.root().recovery() != null) {
+      old.lost().stream()
+          .filter(disk -> next.broker(disk).isEmpty())
+          .forEach(disk -> removals.putIfAbsent(disk, 0L));
+    }
     for (DiskId disk : old.departures().keySet()) {
       if (next.broker(disk).isEmpty()) {
         removals.putLast(disk, next.epoch());

@@ -129,6 +129,18 @@ class RootRecoveryTest {
     assertAllTwelveFollowOneRoot();
   }
 
+  @Test
+  void frozenOnesThatTheNewRootHasDroppedAsLostJoinAgainWithoutARestart() {
+    story.doomed.forEach(broker -> broker.machine().pause());
+    cluster.runFor(ofSeconds(8));
+    story.recover();
+    cluster.awaitStatus(status -> status.view().map().roster().size() == 9);
+
+    story.doomed.forEach(broker -> broker.machine().resume());
+
+    assertAllTwelveFollowOneRoot();
+  }
+
   static IntStream moments() {
     return IntStream.range(0, 12);
   }
