@@ -5,7 +5,7 @@
 **Cause:** an acknowledgment needs a majority of the replicas, and a broker learns that it is in a minority of the brokers only afterwards.
 
 **Open:** for clusters of ten brokers or more. From four to nine it is fixed: `QuorumGate` holds each produce and each group's request until a quorum of the roster has answered an echo that was sent after the request arrived.
-It waits before the write, and not beside the fsync, since a record that is stored can no longer be refused. With three brokers the second replica is that quorum. A coordinator may still expel a silent member in those seconds.
+It waits before the write, and not beside the fsync, since a record that is stored can no longer be refused. With three brokers the second replica is that quorum. A member's expiry waits for the gate too, since it makes an assignment.
 
 No timeout can close it. Until a message from outside is overdue, the small side sees just what it would in a whole cluster. To refuse from the first instant, each acknowledgment must wait
 until half of all brokers have been heard from, directly or not, *after its request arrived*. For a large cluster these ways were weighed, and none was built:
@@ -15,7 +15,7 @@ until half of all brokers have been heard from, directly or not, *after its requ
 - **Wait for all three replicas.** A side can have all three, so the window stays, and every slow follower stalls its writer.
 - **A lease** is what `MajorityProof` is. A shorter one narrows the window, and refuses at every hiccup.
 
-**Test:** `FreshMinorityTest`, for produces. Five brokers refuse at once. With eleven it is expected to fail, and its control refuses at 5 s.
+**Test:** `FreshMinorityTest`, for produces, commits and expiries. Five brokers refuse at once. With eleven a produce's refusal is expected to fail, and its control refuses at 5 s.
 
 **Cost:** with four to nine brokers, one or two more round trips for each produce and commit, and an echo to every other broker for each round of them. That was not measured on real machines.
 A broker that reaches half of the others only through a third refuses. A new request.

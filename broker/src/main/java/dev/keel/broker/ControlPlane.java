@@ -140,6 +140,7 @@ final class ControlPlane implements RpcHandler {
                 router,
                 retries,
                 new CommitLinger(loop),
+                quorumGate,
                 new EndSigner(authenticator),
                 new VnodeEventLog(self, peerLog, metrics.events()),
                 metadata,

@@ -173,6 +173,7 @@ class IdempotentProduceTest {
 
     List<String> stored = stored();
     assertThat(keys).as("the stored records").allMatch(key -> frequency(stored, key) <= 2);
+    assertThat(stored).contains(keys);
     assertThat(last).isEqualTo(end);
     assertThat(stored).hasSizeGreaterThanOrEqualTo((last == Errors.NONE ? 2 : 1) * keys.length);
   }

@@ -7,6 +7,7 @@ import dev.keel.broker.group.state.GroupCommand;
 import dev.keel.broker.group.state.GroupStateMachine;
 import dev.keel.broker.group.state.SubscribedTopic;
 import dev.keel.broker.limits.LoadReportTimings;
+import dev.keel.broker.liveness.QuorumGate;
 import dev.keel.broker.monitoring.VnodeEventLog;
 import dev.keel.broker.raft.api.Leadership;
 import dev.keel.common.Done;
@@ -90,6 +91,7 @@ public final class Coordinator {
       CommitLinger commitLinger,
       EndSigner endSigner,
       VnodeEventLog events,
+      QuorumGate quorumGate,
       BooleanSupplier inMinority,
       BooleanSupplier isFullForMetadata,
       LongSupplier budgetBytes) {
@@ -114,7 +116,8 @@ public final class Coordinator {
     this.joinQuota = new JoinQuota(groups, isFullForMetadata);
     this.memberLimits = new MemberLimits(groups, sessionTimeouts);
     this.stalls = new LeaderStalls(loop, leadership);
-    MemberExpirer expirer = new MemberExpirer(sessionTimeouts, revocations, rebalances, events);
+    MemberExpirer expirer =
+        new MemberExpirer(sessionTimeouts, revocations, rebalances, quorumGate, events);
     this.timers =
         List.of(
             loop.every(

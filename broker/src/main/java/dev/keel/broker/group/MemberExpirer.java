@@ -1,8 +1,10 @@
 package dev.keel.broker.group;
 
 import dev.keel.broker.group.state.GroupChange;
+import dev.keel.broker.liveness.QuorumGate;
 import dev.keel.broker.monitoring.VnodeEventLog;
 import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +17,7 @@ final class MemberExpirer {
   private final SessionTimeouts sessionTimeouts;
   private final PermitRevocations revocations;
   private final RebalanceBatcher rebalances;
+  private final QuorumGate quorumGate;
   private final VnodeEventLog events;
   private final Set<MemberRef> expiring = new HashSet<>();
 
@@ -22,17 +25,26 @@ final class MemberExpirer {
       SessionTimeouts sessionTimeouts,
       PermitRevocations revocations,
       RebalanceBatcher rebalances,
+      QuorumGate quorumGate,
       VnodeEventLog events) {
+    this.quorumGate = quorumGate;
     this.events = events;
     this.sessionTimeouts = sessionTimeouts;
     this.revocations = revocations;
     this.rebalances = rebalances;
   }
 
-  /** A tick's expiries share a generation, and wait for no other change. */
+  /** An expiry makes an assignment, which a minority must not. A later tick tries again. */
   void tick() {
-    List<MemberRef> overdue =
-        sessionTimeouts.tick(revocations::isInProgress).stream().filter(expiring::add).toList();
+    sessionTimeouts.tick(revocations::isInProgress);
+    if (!expiring.containsAll(sessionTimeouts.overdue())) {
+      quorumGate.pass(Callback.ignore(), this::expireOverdue);
+    }
+  }
+
+  /** They share a generation, and wait for no other change. */
+  private void expireOverdue() {
+    List<MemberRef> overdue = sessionTimeouts.overdue().stream().filter(expiring::add).toList();
     for (MemberRef memberRef : overdue) {
       boolean releaseOverdue = sessionTimeouts.isReleaseOverdue(memberRef);
       rebalances.add(

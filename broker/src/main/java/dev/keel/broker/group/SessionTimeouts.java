@@ -182,12 +182,22 @@ final class SessionTimeouts {
   }
 
   /**
-   * Advances time, and returns the members whose session or release has timed out.
+   * Advances time.
    *
    * @param takesNoCommits the groups whose members could not release now if they tried
    */
-  Set<MemberRef> tick(Predicate<GroupName> takesNoCommits) {
+  void tick(Predicate<GroupName> takesNoCommits) {
     now++;
+    askedToRelease.forEach(
+        (memberRef, release) -> {
+          if (now <= release.fetchingUntilTick && !takesNoCommits.test(memberRef.group())) {
+            release.ticks++;
+          }
+        });
+  }
+
+  /** The members whose session or release has timed out. */
+  Set<MemberRef> overdue() {
     Set<MemberRef> overdue = new LinkedHashSet<>();
     if (now - firstTick >= graceTicks) {
       entries.forEach(
@@ -197,15 +207,7 @@ final class SessionTimeouts {
             }
           });
     }
-    askedToRelease.forEach(
-        (memberRef, release) -> {
-          if (now <= release.fetchingUntilTick && !takesNoCommits.test(memberRef.group())) {
-            release.ticks++;
-          }
-          if (release.ticks > SessionTicks.RELEASE_TIMEOUT) {
-            overdue.add(memberRef);
-          }
-        });
+    askedToRelease.keySet().stream().filter(this::isReleaseOverdue).forEach(overdue::add);
     return overdue;
   }
 

@@ -2,20 +2,37 @@ package dev.keel.lab.cluster.scenario.liveness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.broker.liveness.MajorityProof;
+import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.Member;
 import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.wire.GroupRequest.Commit;
+import dev.keel.protocol.wire.GroupRequest.DescribeGroup;
+import dev.keel.protocol.wire.GroupRequest.Sync;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A writer and one of its followers are cut off from the other brokers. */
+/** A writer or a coordinator, and one other replica, are cut off from the other brokers. */
 class FreshMinorityTest {
+  private static final GroupName GROUP = new GroupName("billing");
+
   /** With eleven brokers, five seconds after the cut is the control. */
   @ParameterizedTest
   @CsvSource({"5, 5000", "5, 100", "5, 0", "11, 5000", "11, 100"})
@@ -25,22 +42,73 @@ class FreshMinorityTest {
     Segment segment = cluster.createTopic("arrivals").ranges().getFirst();
     cluster.publish("arrivals", "a1");
     RawClient probe = new RawClient(cluster);
-    List<Machine> side =
-        segment.placement().replicas().stream()
-            .limit(2)
-            .map(disk -> cluster.withDisk(disk).machine())
-            .toList();
-    List<Machine> rest =
-        cluster.brokers().stream()
-            .map(SimBroker::machine)
-            .filter(each -> !side.contains(each))
-            .toList();
 
-    cluster.world().partition(side, rest);
+    cutOff(cluster, segment.placement().replicas().stream().limit(2));
     cluster.runFor(Duration.ofMillis(millisAfterTheCut));
     var answer = probe.produce(segment, 0, 1, "a2");
     cluster.runUntil(answer::isDone);
 
     assertThat(answer).as("a produce to two brokers").isCompletedExceptionally();
+  }
+
+  @Test
+  void itRefusesCommits() {
+    var cluster = new SimCluster(1, 5, StorageSettings.DEFAULT);
+    Assignment joined = join(cluster);
+    SimBroker coordinator = cluster.coordinatorOf(GROUP.value());
+    RawClient probe = new RawClient(cluster);
+    var issuer = new DecodedCursor.Issuer(GROUP, joined.token().generation(), joined.member());
+    var commit =
+        new Commit(
+            GROUP, joined.member(), joined.token(), new DecodedCursor(Map.of(), issuer), false);
+    cluster.await(probe.send(coordinator, commit));
+
+    cutOffTheCoordinatorAndAnotherReplica(cluster);
+
+    assertThat(cluster.awaitFailure(probe.send(coordinator, commit)))
+        .isEqualTo(MajorityProof.EXPIRED);
+  }
+
+  /** The member's session ends just after the cut. */
+  @Test
+  void itExpelsNobody() {
+    var cluster = new SimCluster(1, 5, StorageSettings.DEFAULT);
+    Assignment joined = join(cluster);
+    SimBroker coordinator = cluster.coordinatorOf(GROUP.value());
+    RawClient probe = new RawClient(cluster);
+    cluster.await(probe.send(coordinator, new Sync(GROUP, joined.member(), false)));
+    cluster.runFor(Member.SESSION_TIMEOUT.minusMillis(100));
+
+    cutOffTheCoordinatorAndAnotherReplica(cluster);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.await(probe.send(coordinator, new DescribeGroup(GROUP))).members())
+        .hasSize(1);
+  }
+
+  private static Assignment join(SimCluster cluster) {
+    cluster.createTopic("arrivals");
+    return cluster.await(
+        cluster.client().groupCalls().join(GROUP.value(), List.of("arrivals"), Start.EARLIEST));
+  }
+
+  private static void cutOffTheCoordinatorAndAnotherReplica(SimCluster cluster) {
+    SimBroker coordinator = cluster.coordinatorOf(GROUP.value());
+    ClusterMap map = coordinator.node().view().orElseThrow().map();
+    cutOff(
+        cluster,
+        map.replicasOf(map.ring().ownerOf(GROUP.value())).stream()
+            .sorted(Comparator.comparing(disk -> !cluster.withDisk(disk).equals(coordinator)))
+            .limit(2));
+  }
+
+  private static void cutOff(SimCluster cluster, Stream<DiskId> disks) {
+    List<Machine> side = disks.map(disk -> cluster.withDisk(disk).machine()).toList();
+    List<Machine> rest =
+        cluster.brokers().stream()
+            .map(SimBroker::machine)
+            .filter(each -> !side.contains(each))
+            .toList();
+    cluster.world().partition(side, rest);
   }
 }
