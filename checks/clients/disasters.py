@@ -82,10 +82,10 @@ class Disasters:
             time.sleep(LOST_AFTER + 3)
             if recover:
                 self.insist("cluster", "recover", "vnodes", "--accept-loss")
-                self.facts.setbacks.append((began, time.monotonic()))
             for topic in self.topics:
                 if cluster.http(survivor, "GET", f"/v1/topics/{topic}").get("offline") or (topic == TOPIC and not recover):
                     self.insist("topic", "revive", topic, "--accept-loss")
+            self.facts.setbacks.append((began, time.monotonic()))
             time.sleep(seconds)
             for broker in pair:
                 cluster.launch(broker)
