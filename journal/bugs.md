@@ -178,10 +178,12 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [172](bugs/172-name-unknown-to-the-survivor.md) | After a vnode's recovery, the resend of a name that the survivor lacks is stored twice | **open** |
 | [173](bugs/173-offline-range-and-another-gateway.md) | An offline range stopped every key of a member that had changed gateways | fixed |
 | [174](bugs/174-too-many-signed-ends.md) | A member of over 32,000 ranges could not commit | fixed |
-| [175](bugs/175-cleared-tail-after-a-recovery.md) | A vnode's recovery lists a tail that the audit had dismissed | **open** |
+| [175](bugs/175-cleared-tail-after-a-recovery.md) | A vnode's recovery lists a tail that the audit had dismissed | fixed |
 | [176](bugs/176-former-stand-ins.md) | Directories beneath two mount points took their brokers' ids, and kept acknowledged records from the cluster | fixed |
 | [177](bugs/177-old-failure-cuts-the-wait.md) | A failure of long ago cut short retention's wait for an unreadable segment | fixed |
 | [178](bugs/178-one-pass-for-a-view.md) | An administrative command gives up on a sound cluster whose first answer takes over 0.9 s | fixed |
+| [179](bugs/179-lost-broker-after-a-root-recovery.md) | After the root's recovery, a running broker that was dropped as lost could not join again | fixed |
+| [180](bugs/180-witness-of-a-rollback-crashes.md) | After a volume's late rollback, the sound broker that returns crashes at every start | **open** |
 
 ## Before the numbered list
 
