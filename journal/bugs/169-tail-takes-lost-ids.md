@@ -9,4 +9,4 @@ so a reader that drops repeated ids dropped it. A partition that gives the vnode
 
 **Test:** `RecoveredPositionsTest.aFailedWritersTailTakesNoIdOfALostSegment`.
 
-**Cost:** most failovers skip 2^29 positions. They skipped far more already once a replica had ever been restarted.
+**Cost:** most failovers skip 2^29 positions. They skipped far more already once a replica had ever been restarted. So [181](181-tail-behind-a-cursor.md) can now happen in a cluster that never was.

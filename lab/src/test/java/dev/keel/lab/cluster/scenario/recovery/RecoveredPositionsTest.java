@@ -10,11 +10,14 @@ import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.segment.Segment;
+import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Segments that leave no trace for a vnode's recovery have still given out cursors and ids. */
 class RecoveredPositionsTest {
@@ -46,6 +49,35 @@ class RecoveredPositionsTest {
 
   @Test
   void aFailedWritersTailTakesNoIdOfALostSegment() {
+    SimBroker writer = failOverToTheVnodesReplicas(true);
+    vnode.publish(TOPIC, "a2");
+    ReadRecord gone = cluster.read(TOPIC, Start.EARLIEST).records().getLast();
+
+    loseAllAndRecoverWith(writer);
+
+    assertThat(cluster.read(TOPIC, Start.EARLIEST).records())
+        .extracting(ReadRecord::id)
+        .isNotEmpty()
+        .doesNotContain(gone.id());
+  }
+
+  @ParameterizedTest(name = "with a tail: {0}")
+  @ValueSource(booleans = {false, true})
+  @ExpectedToFail(bug = 181, with = "the records after the cursor", cases = 2)
+  void noRecordAppearsBehindACursor(boolean withTail) {
+    SimBroker writer = failOverToTheVnodesReplicas(withTail);
+    Cursor saved = cluster.read(TOPIC, Start.LATEST).cursor();
+
+    loseAllAndRecoverWith(writer);
+
+    List<String> all = cluster.readValues(TOPIC, Start.EARLIEST);
+    assertThat(cluster.readValues(TOPIC, Start.from(saved)))
+        .as("the records after the cursor")
+        .isEqualTo(all.subList(1, all.size()));
+  }
+
+  /** Gives the writer that has failed, and is off. */
+  private SimBroker failOverToTheVnodesReplicas(boolean withTail) {
     List<SimBroker> lost = vnode.replicas();
     SimBroker writer =
         vnode
@@ -58,22 +90,21 @@ class RecoveredPositionsTest {
     Segment failed = cluster.describe(TOPIC).ranges().getFirst();
     RawClient raw = new RawClient(cluster);
     cluster.world().partition(List.of(writer.machine()), DoomedVnode.machinesOf(lost));
-    var unused = raw.produce(writer, failed, 0, 1, "a tail");
+    if (withTail) {
+      var unused = raw.produce(writer, failed, 0, 1, "a tail");
+    }
     cluster.runFor(Duration.ofMillis(100));
     writer.machine().cutPower();
     cluster.world().heal();
     vnode.rollUntil(TOPIC, lost::containsAll);
-    vnode.publish(TOPIC, "a2");
-    ReadRecord gone = cluster.read(TOPIC, Start.EARLIEST).records().getLast();
+    return writer;
+  }
 
+  private void loseAllAndRecoverWith(SimBroker writer) {
+    List<SimBroker> lost = vnode.replicas();
     lost.forEach(broker -> broker.machine().cutPower());
     writer.start();
     vnode.awaitLost(lost);
     vnode.recover();
-
-    assertThat(cluster.read(TOPIC, Start.EARLIEST).records())
-        .extracting(ReadRecord::id)
-        .isNotEmpty()
-        .doesNotContain(gone.id());
   }
 }
