@@ -25,6 +25,7 @@ keel, hosts, topic, tokens = sys.argv[1], sys.argv[2].split(","), sys.argv[3], P
 CA = os.environ["KEEL_TLS_CA"]
 CONTROL = Path(os.environ.pop("KEEL_TOKEN_FILE")).read_text().strip()
 NATIVE, HTTP, GRPC, KAFKA = PORTS = 7400, 7401, 7500, 7501
+IN_MINORITY = b'keel_broker_condition{condition="minority"} 1\n'  # The refusal of /metrics: it tells no more than a 503.
 TLS = ssl.create_default_context(cafile=CA)
 stopping, proved = threading.Event(), threading.Event()
 
@@ -35,7 +36,7 @@ def over_http(method, path, body=None, reveals=""):
         with contextlib.closing(http.client.HTTPSConnection(host, HTTP, timeout=2, context=TLS)) as connection:
             connection.request(method, path, body and json.dumps(body), {"Authorization": f"Bearer {token}"} if token else {})
             answer = connection.getresponse()
-            return answer.status not in (401, 403, 429, 503) and reveals.encode() in answer.read()
+            return answer.status not in (401, 403, 429, 503) and (said := answer.read()) != IN_MINORITY and reveals.encode() in said
     return probe
 
 
