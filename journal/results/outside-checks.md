@@ -58,3 +58,28 @@ Two runs were meant to fail, to show that the new faults and rules can. `checks/
 |---|---|---|---|
 | 6c609cc1 | `outside --faults blackout`, with `fsync` made to do nothing | 310304 | `stuck` 82 times: after one blackout the cluster never served again |
 | 204c6c0b | `clients --faults cut_member,slow_members --clients java,python_group` | 310809 | A subscriber that was cut off began 84 records after their new holder (bug 14), and a slow Python member lost its keys (bug 15) |
+
+## Repeated by a second reader
+
+The options and the load are given as above. In these runs it is a breach if any minority takes a produce, commit or join, however soon after its cut. `outside` had `--pace 0.6`, and `--seconds 240` unless another is given.
+
+| Commit | Tool and options | Seed | Faults | Counts | Breaches |
+|---|---|---|---|---|---|
+| d1f18c64 | `outside --brokers 5`; load 64, 190 | 320001 | 31, of 24 kinds | 69,603 calls, 139,973 records | None. Minorities of two refused all 678 writes that they answered. 5.3 s after a fault's end |
+| d1f18c64 | `clients --brokers 5`; load 61, 191 | 320002 | 4: 2 each of restore, lost_vnode | 219,417 records stored | **Failed, by the tool's fault**: all brokers stopped while a new Java reader was catching up, and its poll failed as X11 says. Reported only: Kafka's Java producer fell behind even before the first fault, and waited up to 42 s |
+| d1f18c64 | `outside --brokers 7 --zones --faults …`; load 191, 178 | 320003 | 18: 2 each of blackout, power_cut, zone_amid_move; bridge, clone, congested, failing_disk, flap, kill_many, lossy, minority, namesake, old_ambush, same_directory, slow_link | 61,186 calls, 90,791 records; 38 disks lost power | None. 3.1 s after a fault's end |
+| d1f18c64 | `clients --secure`; load 190, 174 | 320004 | 6: revoke, kill, cut, reset, slow_link, new_token | 4,851 hostile requests | **Failed**, and broke off: `keel token create` said that no broker answers ([bug 178](../bugs/178-one-pass-for-a-view.md)). The rules for tokens, run afterwards on what it had recorded, found nothing |
+| 1adebedd | `clients --brokers 5 --vnodes 2`; load 174, 187 | 320005 | 2: outage, two_disks | 154,781 records stored | **Failed, by the tool's fault**: a new rule forbade the documented `CONFLICT` after a revival. At the loss of the disks no acknowledged record took 2 s to reach a Java member (bug 139) |
+| 1adebedd | `clients --target 2`; load 178, 84 | 320006 | 15: kill, stop, pause, cut and isolate, each of each broker | 434,758 records, 29,689 commits | **Failed** on T1, with no wrong answer. Kafka's producer waited 2.4 to 8.0 s at every kind, and librdkafka up to 5.4 s (bug 78, at the pauses and isolations). At one pause, 8 s after another broker's restart, Python and Node waited 3.2 s and HTTP 2.2, which was not traced; the seals took 0.7 s. Java waited at most 1.4 s |
+| 1adebedd | `outside --brokers 3`; load 187, 92 | 320007 | 20, of 18 kinds | 59,101 calls, 88,349 records | None. Waits: 0.6 s and 3.9 s |
+| 1adebedd | `outside --brokers 7 --zones`; load 84, 104 | 320008 | 25, of 19 kinds | 68,023 calls, 100,573 records | None. Waits: 0.9 s and 6.2 s |
+| 1adebedd | `clients --target 2`; load 92, 146 | 320009 | 16: cut_member, slow_members, freeze_member and kill_member, of each group | 656,640 records, 49,856 commits | None. Silent members' keys were served again in 9.0 to 11.0 s |
+| 837dade2 | `clients --secure`; load 104, 161 | 320013 | None had begun | Not counted | **Failed**, and broke off: a new Java reader was told that no broker answers (bug 178) |
+| 837dade2 | `outside --seconds 80 --brokers 3 --faults snapshot_ambush`; load 161, 121 | 320011 | 1 | 35,155 calls, 44,120 records | **Failed**, on 15 rules. **33 acknowledged records were lost, 418 were covered twice, and generations fell** ([bug 109](../bugs/109-rollback-without-a-witness.md)). The sound broker then crashed at both of its starts ([bug 180](../bugs/180-witness-of-a-rollback-crashes.md)) |
+| 837dade2 | `clients --random 20`; load 146, 44 | 320010 | 20 of kill, pause, cut, isolate, two, blips, reset and member | 246,772 records, 28,630 commits | None; no `--target` was given. With faults under 3 s apart, one broker's made Kafka's producers wait up to 6.3 s, and the others 2.6 |
+| 837dade2 | `outside --seconds 100 --brokers 5 --delay 5 --faults …`, so round trips of 20 ms; load 121, 48 | 320012 | 11: 2 each of pause, wipe; bridge, isolate, kill, kill_all, minority, one_way, slow_link | 22,091 calls, 33,685 records | None. Waits: 1.0 s and 2.5 s |
+| 73ec8f1c | `clients --brokers 5`; load 44, 66 | 320014 | 2: restore, lost_vnode | 120,171 records stored | None |
+| 73ec8f1c | `clients --secure`, after the fix of bug 178; load 48, 46 | 320015 | 8: revoke, kill, cut, reset, slow_link, new_token, renew, rotate | 365,749 records, 9,318 hostile requests | **Failed**: 22 times, a broker that was cut off answered `/metrics` with status 200 to a token that was revoked or lacked the right. Since a11cb972 a minority answers with one constant line, and the probe saw only the status |
+| 73ec8f1c | `clients --secure`, with exactly that line taken for a refusal; load 39, 26 | 320016 | 2: revoke, cut | 116,489 records, 3,303 hostile requests | None |
+
+The tail of seed 310813 fits [bug 175](../bugs/175-cleared-tail-after-a-recovery.md), so a tail that a recovery lists is a breach again.
