@@ -10,7 +10,7 @@ import dev.keel.broker.clock.MajorityTime;
  * @param lastPoll the clocks when the producers were last aged
  */
 public record VnodeClock(long uptimeMillis, Poll lastPoll) {
-  static final VnodeClock NEW = new VnodeClock(0, new Poll(Long.MAX_VALUE, 0, 0));
+  public static final VnodeClock NEW = new VnodeClock(0, new Poll(Long.MAX_VALUE, 0, 0));
 
   /**
    * A reading of both clocks.
@@ -19,7 +19,7 @@ public record VnodeClock(long uptimeMillis, Poll lastPoll) {
    */
   record Poll(long wallMillis, long uptimeMillis, long leadMillis) {}
 
-  VnodeClock raisedTo(long uptime) {
+  public VnodeClock raisedTo(long uptime) {
     return new VnodeClock(Math.max(uptimeMillis, uptime), lastPoll);
   }
 

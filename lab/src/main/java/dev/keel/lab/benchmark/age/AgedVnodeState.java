@@ -5,6 +5,7 @@ import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.SealedSegment;
 import dev.keel.broker.topic.state.SegmentPage;
 import dev.keel.broker.topic.state.TopicSnapshotItem;
+import dev.keel.broker.topic.state.VnodeClock;
 import dev.keel.broker.vnode.VnodeState;
 import dev.keel.common.Bytes;
 import dev.keel.common.TopicSettings;
@@ -48,6 +49,8 @@ record AgedVnodeState(AgePlan plan, List<DiskId> disks, long nowMillis) {
   List<Bytes> snapshot() {
     var state = new VnodeState(PACKING, () -> {});
     state.topics().restore(new TopicSnapshotItem.Counters(1, 0, 0));
+    long uptimeMillis = Duration.ofDays(plan.days()).toMillis();
+    state.topics().restore(new TopicSnapshotItem.Clock(VnodeClock.NEW.raisedTo(uptimeMillis)));
     IntStream.range(0, TOPICS)
         .parallel()
         .mapToObj(this::itemsOf)
