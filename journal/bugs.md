@@ -184,6 +184,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [178](bugs/178-one-pass-for-a-view.md) | An administrative command gives up on a sound cluster whose first answer takes over 0.9 s | fixed |
 | [179](bugs/179-lost-broker-after-a-root-recovery.md) | After the root's recovery, a running broker that was dropped as lost could not join again | fixed |
 | [180](bugs/180-witness-of-a-rollback-crashes.md) | After a volume's late rollback, the sound broker that returns crashes at every start | **open** |
+| [181](bugs/181-tail-behind-a-cursor.md) | A vnode's recovery can bring back a failed writer's records behind a live cursor | **open** |
 
 ## Before the numbered list
 
