@@ -7,6 +7,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 - [Milestones](milestones.md): the first commit to do each thing.
 - [Bugs](bugs.md): each bug, how it was found, and its test.
+- [Admitted limits](limits.md): what became of each limit, narrowed promise and suspicion.
 - [Raw results](results/README.md): the output behind quoted figures, where it was kept.
 - [Runs of the independent checks](results/outside-checks.md): each run's commit, seed, faults and breaches.
 - [Names and tags](names-and-tags.md): classes have the field's names, and explicit tags keep names out of the formats.

@@ -15,7 +15,9 @@ until half of all brokers have been heard from, directly or not, *after its requ
 - **Wait for all three replicas.** A side can have all three, so the window stays, and every slow follower stalls its writer.
 - **A lease** is what `MajorityProof` is. A shorter one narrows the window, and refuses at every hiccup.
 
+That argues only for large clusters. From ten brokers to a few dozen the same gate would cost only speed, and raising its limit is left to try.
+
 **Test:** `FreshMinorityTest`, for produces, commits and expiries. Five brokers refuse at once. With eleven a produce's refusal is expected to fail, and its control refuses at 5 s.
 
-**Cost:** with four to nine brokers, one or two more round trips for each produce and commit, and an echo to every other broker for each round of them. That was not measured on real machines.
+**Cost:** with four to nine brokers, one or two more round trips for each produce and commit, and an echo to every other broker for each round of them. It and the fix of 116 add about 4 ms to the [median latency](../../docs/performance.md#what-the-fixes-cost).
 A broker that reaches half of the others only through a third refuses. A new request.
