@@ -6,6 +6,7 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.storage.format.BatchHeader;
 import dev.keel.storage.format.ChunkWriter;
+import dev.keel.storage.format.SizedBytes;
 import dev.keel.storage.format.Varint;
 import dev.keel.storage.journal.CopyState;
 import java.nio.ByteBuffer;
@@ -158,9 +159,7 @@ public final class SegmentCopy {
     copy.current = CopyVersion.get(in);
     copy.damagedVersion = in.get() == 0 ? null : CopyVersion.get(in);
     copy.lastSequences.readFrom(in);
-    byte[] descriptor = new byte[Varint.getInt(in)];
-    in.get(descriptor);
-    copy.descriptor = descriptor.length == 0 ? Bytes.EMPTY : Bytes.wrap(descriptor);
+    copy.descriptor = SizedBytes.get(in, Varint.getInt(in));
     return copy;
   }
 }

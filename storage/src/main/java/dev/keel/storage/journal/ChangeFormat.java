@@ -1,9 +1,9 @@
 package dev.keel.storage.journal;
 
-import dev.keel.common.Bytes;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.storage.format.BatchHeader;
+import dev.keel.storage.format.SizedBytes;
 import dev.keel.storage.format.WriteBuffer;
 import java.nio.ByteBuffer;
 
@@ -37,11 +37,7 @@ public final class ChangeFormat {
     return switch (tag) {
       case APPEND -> new SegmentChange.Append(segment, BatchHeader.get(in));
       case ADVANCE -> new SegmentChange.Advance(segment, CopyState.ofCode(in.get()));
-      case DESCRIBE -> {
-        byte[] descriptor = new byte[in.getInt()];
-        in.get(descriptor);
-        yield new SegmentChange.Describe(segment, Bytes.wrap(descriptor));
-      }
+      case DESCRIBE -> new SegmentChange.Describe(segment, SizedBytes.get(in, in.getInt()));
       case DAMAGED -> new SegmentChange.Damaged(segment);
       case DELETE_BELOW -> new SegmentChange.DeleteBelow(segment);
       default -> throw new IllegalStateException("No change has the tag " + tag);
