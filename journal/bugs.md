@@ -185,6 +185,8 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [179](bugs/179-lost-broker-after-a-root-recovery.md) | After the root's recovery, a running broker that was dropped as lost could not join again | fixed |
 | [180](bugs/180-witness-of-a-rollback-crashes.md) | After a volume's late rollback, the sound broker that returns crashes at every start | **open** |
 | [181](bugs/181-tail-behind-a-cursor.md) | A vnode's recovery can bring back a failed writer's records behind a live cursor | **open** |
+| [182](bugs/182-descriptor-length.md) | A journal that decoded wrongly exhausted the heap, where it should have been named | fixed |
+| [183](bugs/183-elections-after-full-disks.md) | After every disk has been full, reads can time out for minutes | **open** |
 
 ## Before the numbered list
 

@@ -149,8 +149,8 @@ two [at 100 brokers](failure-detector.md), 32 s in [the three stories](the-three
 | Planning may stall the root's leader at 400 brokers | **not settled** | Not timed on real brokers |
 | A cut of two brokers drew 100,000 look-ups a second from 19,000 groups | **not settled** | Not run again |
 | Some partial cuts, such as a dead broker and one cut link, stall produces for as long as they last | **not settled** | Seen on the simulator, and not diagnosed |
-| With every disk full and 1,500 topics failing over, reads timed out for 50 s | **not settled** | Seen once in `simulate`, and not in 36 later tries. `FullClusterCheck` retries that read for two minutes |
-| Random runs of a vnode's recovery lacked records | **not settled** | Two of about 500 lacked records that were sent to a surviving broker, and four with partitions lost records, perhaps by bug 83. None was diagnosed |
+| With every disk full and 1,500 topics failing over, reads timed out for 50 s | open | 183 |
+| Random runs of a vnode's recovery lacked records | open | Of about 500, two had lost every replica of a segment, one of them silently (171). In four, a fresh minority had acknowledged records (83), and was then given up |
 | A recovery chains a whole topic in one turn of the control loop | **not settled** | By reading, a very long history could stall it for good |
 | Kafka's Java producer can have over five batches unacknowledged after a change of leader | **not settled** | Bug 102's fix notes only five |
 | On a very busy machine, clients waited 2.2 to 8 s at one broker's failure | **not settled** | Bug 78 explains only Kafka's waits at pauses and isolations |

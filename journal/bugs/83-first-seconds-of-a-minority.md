@@ -1,6 +1,6 @@
 # 83. For its first seconds, a minority that has two replicas takes produces and commits
 
-**Showed:** two brokers of five acknowledged records just after their cut. The brief says that a minority refuses. Nothing diverges or is lost: the other side has one replica, and cannot write those keys.
+**Showed:** two brokers of five acknowledged records just after their cut. The brief says that a minority refuses. Nothing diverges: the other side has one replica, and cannot write those keys. Nothing is lost, unless an operator then gives the small side up in a recovery.
 
 **Cause:** an acknowledgment needs a majority of the replicas, and a broker learns that it is in a minority of the brokers only afterwards.
 

@@ -83,3 +83,14 @@ The options and the load are given as above. In these runs it is a breach if any
 | 73ec8f1c | `clients --secure`, with exactly that line taken for a refusal; load 39, 26 | 320016 | 2: revoke, cut | 116,489 records, 3,303 hostile requests | None |
 
 The tail of seed 310813 fits [bug 175](../bugs/175-cleared-tail-after-a-recovery.md), so a tail that a recovery lists is a breach again.
+
+## At 4b158c97
+
+The same options, by a third reader. Each was run once.
+
+| Commit | Tool and options | Seed | Faults | Counts | Breaches |
+|---|---|---|---|---|---|
+| 4b158c97 | `outside --brokers 5`; load 7, 100 | 330001 | 14, of 14 kinds | 67,564 calls, 149,163 records | None. Waits: 0.6 s and 4.3 s |
+| 4b158c97 | `outside --brokers 7 --zones`; load 7, 95 | 330002 | 25, of 20 kinds | 80,096 calls, 115,492 records | None. Waits: 0.2 s and 2.1 s |
+| 4b158c97 | `clients --target 2`; load 7, 73 | 330003 | 15: kill, stop, pause, cut and isolate, each of each broker | 428,488 records, 36,651 commits | **Failed** on T1, with no wrong answer. At pauses and isolations librdkafka waited 7.6 and 4.2 s, and Kafka's producer 7.7 and 3.4 (bug 78). **Other misses, not traced:** at stops, Kafka's producer 4.1, librdkafka 2.2 and Python's group 2.1; at a cut, Kafka's producer 2.5. Java waited at most 1.4, HTTP 1.8 and Node 2.0 |
+| 4b158c97 | `clients --brokers 5`; load 7, 95 | 330004 | 4: 2 each of restore, lost_vnode | 283,493 records stored | None. Reported only: at restores Kafka's producer waited 35.1 s, librdkafka 31.2 and other producers 14.4; at lost vnodes, up to 25.8 |
