@@ -155,6 +155,8 @@ two [at 100 brokers](failure-detector.md), 32 s in [the three stories](the-three
 | Kafka's Java producer can have over five batches unacknowledged after a change of leader | **not settled** | Bug 102's fix notes only five |
 | On a very busy machine, clients waited 2.2 to 8 s at one broker's failure | **not settled** | Bug 78 explains only Kafka's waits at pauses and isolations |
 | `OverloadTest`'s two cases of disks that cannot keep up fail on about one other seed in ten | **not settled** | They store 8 to 13% less since the fix of 116. Before it, one failed on one seed in 16 |
+| Seed 3002715 of `simulate` fails at 4b158c97 | **not settled** | A broker rightly stopped at an injected failure of fsync, in a start by `SimBroker.Supervisor`. The harness expects that only of its other starts, and has not been mended |
+| `DamageTest` no longer demands that a read notices a flipped header or root | **not settled** | Since 159 the mirror serves the records. Only `ScrubTest` demands that the damage is found |
 | A stray monotonic clock mistimes records | **not settled** | The second half of row 14. Not examined |
 
 ## The simulator's excuses
