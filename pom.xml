@@ -260,7 +260,9 @@
       </properties>
     </profile>
 
-    <!-- What bin/test adds to a plain build: layout, warnings as errors, and null checks. -->
+    <!-- What bin/test adds to a plain build: layout, warnings as errors, and null checks.
+         Off, so that bin/keel builds sooner; by how much was not measured, and it has no journal entry.
+         Turn it on with -Pchecks before a commit. -->
     <profile>
       <id>checks</id>
       <build>

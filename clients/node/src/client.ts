@@ -13,6 +13,9 @@ const DEV_CLUSTER = "127.0.0.1:7500,127.0.0.1:7502,127.0.0.1:7504";
 export interface ClientOptions {
   /** How long a call is retried. The default is a minute. */
   timeoutMs?: number;
+  // TLS and the token are off, like the brokers' own: give them when the brokers have them. They
+  // gain privacy and rights, at a cost that was not measured in this client (journal/tls.md,
+  // journal/access-tokens.md).
   /** Uses TLS, and trusts only the CAs in this PEM file. The default is the variable KEEL_TLS_CA. */
   tlsCa?: string;
   /** The access token. The default is in the file that KEEL_TOKEN_FILE names, or in KEEL_TOKEN. */
@@ -31,6 +34,9 @@ export interface TopicSettings {
 export interface ReadOptions {
   /** "earliest" (the default), "latest", a time, or a batch's cursor. */
   start?: string | Date;
+  // This keeps a reader going past deleted or lost records, which is no gain to measure. Off, since
+  // it passes over them without a word. Turn it on where fresh records matter more than all of them
+  // (journal/clocks-and-the-floor.md).
   /** Goes on from the oldest record kept if retention overtakes it, in place of CURSOR_EXPIRED. */
   skipExpired?: boolean;
 }

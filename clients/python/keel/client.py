@@ -35,6 +35,9 @@ class Client:
     ):
         servers = servers or os.environ.get("KEEL_GRPC") or _DEV_CLUSTER
         addresses = [address.strip() for address in servers.split(",")]
+        # TLS and the token are off, like the brokers' own: give them when the brokers have them.
+        # They gain privacy and rights, at a cost that was not measured in this client
+        # (journal/tls.md, journal/access-tokens.md).
         tls_ca = tls_ca or os.environ.get("KEEL_TLS_CA")
         self._brokers = Brokers(addresses, timeout, tls_ca, authorization(token))
         self._opened = weakref.WeakSet()
@@ -77,6 +80,9 @@ class Client:
 
         `start` is "earliest", "latest", a time such as "2027-01-04T15:00:00Z", or a cursor.
         """
+        # skip_expired, here and in consumer(), keeps a reader going past deleted or lost records,
+        # which is no gain to measure. Off, since it passes over them without a word. Turn it on
+        # where fresh records matter more than all of them (journal/clocks-and-the-floor.md).
         request = keel_pb2.ReadRequest(topic=topic, start=start, skip_expired=skip_expired)
         pace = Pace()
 

@@ -66,6 +66,9 @@ public record ClientOptions(
   /**
    * Connects only over TLS, and only to a broker whose certificate is signed by a CA in {@code pem}
    * and names the host that was dialled. Pass the text of {@code ca.pem}, not its path.
+   *
+   * <p>Off, like the brokers' TLS: turn it on when they have it. It keeps traffic private, and took
+   * about a quarter more of the clients' CPU on the slice (journal/tls.md, docs/performance.md).
    */
   public ClientOptions withTlsCaPem(String pem) {
     return new ClientOptions(
@@ -73,7 +76,9 @@ public record ClientOptions(
   }
 
   /**
-   * Takes an access token, as {@code keel token create} printed it.
+   * Takes an access token, as {@code keel token create} printed it. There is none by default, like
+   * the brokers' tokens: give one when they ask for it. It gains the token's rights, at a cost that
+   * was not measured (journal/access-tokens.md).
    *
    * @throws KeelException with {@code UNAUTHENTICATED} if it does not have the form of a token
    */

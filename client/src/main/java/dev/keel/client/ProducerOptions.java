@@ -53,6 +53,10 @@ public record ProducerOptions(
    * Lets a later producer take over from one that failed, by sending the same records under the
    * same name and numbers. A named producer stops at its first failure, since a later number would
    * hide the missing record.
+   *
+   * <p>Off, since only the application can number its records alike twice, and a topic has a
+   * limited number of names. Turn it on where a restarted feed must not store a record again. Its
+   * cost in throughput was not measured (journal/producers-beyond-the-table.md).
    */
   public ProducerOptions named(String producerName, long sequence) {
     return new ProducerOptions(timeout, bufferBytes, requireNonNull(producerName), sequence);

@@ -58,10 +58,20 @@ public record SubscribeOptions(
     return new SubscribeOptions(start, handlers, deadLetter, skipExpired);
   }
 
+  /**
+   * Keeps a record that always fails from holding up its key and the member's commits; the gain was
+   * not measured. Off, since a database's outage would move every record aside, unbilled. Turn it
+   * on where someone reads the dead-letter topic (journal/subscriptions.md).
+   */
   public SubscribeOptions withDeadLetter(String topic, int attempts) {
     return new SubscribeOptions(start, concurrency, new DeadLetter(topic, attempts), skipExpired);
   }
 
+  /**
+   * Keeps the subscription going past deleted or lost records, which is no gain to measure. Off,
+   * since it passes over them without a word. Turn it on where fresh records matter more than all
+   * of them (journal/clocks-and-the-floor.md).
+   */
   public SubscribeOptions withSkipExpired() {
     return new SubscribeOptions(start, concurrency, deadLetter, true);
   }

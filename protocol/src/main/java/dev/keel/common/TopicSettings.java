@@ -23,6 +23,14 @@ public record TopicSettings(
   /**
    * Nothing is deleted unless someone asks for that, and a segment is rolled for its age only as
    * often as the retention needs.
+   *
+   * <p>Retention bounds a topic's disk space, and the 29 bytes of heap that each sealed segment
+   * takes. It is off because it deletes records, whether or not a group has read them. Set it for
+   * any topic that would outgrow the disks (journal/clocks-and-the-floor.md).
+   *
+   * <p>A segment's age lets retention delete in finer steps, a gain that was not measured. It is
+   * off because hourly rolls of 20,000 quiet topics made 175 million segments a year. Set it where
+   * records must go soon after their time (journal/sealed-segment-pages.md).
    */
   public static final TopicSettings DEFAULT =
       new TopicSettings(1, UNLIMITED, UNLIMITED, 128 << 20, UNLIMITED);

@@ -104,6 +104,9 @@ public final class ClusterCommands {
       description = "Halve the vnode with the most topics and groups, while the cluster serves.",
       footer = "  keel cluster split-vnode --all")
   void splitVnode(
+      // Saves a command for each vnode; the time saved was not measured. Off, since no split can be
+      // undone. Give it when the whole cluster has outgrown its vnodes
+      // (journal/splitting-vnodes.md).
       @Option(names = "--all", description = "Halve every vnode, which doubles their number.")
           boolean all) {
     var progress = new ProgressPrinter();
@@ -129,6 +132,8 @@ public final class ClusterCommands {
       footer = "  keel cluster drain gamma:7400")
   void drain(
       @Parameters(paramLabel = "BROKER", description = BROKER_HELP) String broker,
+      // Asks for the opposite of a drain, so it is off, and has no gain to measure. Give it to keep
+      // a broker after all (journal/zones-load-and-drains.md).
       @Option(names = "--cancel", description = "Let the broker take work again.") boolean cancel) {
     try (InternalClient client = server.connect()) {
       BrokerDrains drains = client.clusterAdmin().drains();
@@ -161,6 +166,9 @@ public final class ClusterCommands {
               paramLabel = "GROUP",
               description = "A vnode's number, vnodes for all that need it, or root.")
           String group,
+      // Brings back a Raft group that has no majority, which is no gain to measure. Off, since it
+      // gives up acknowledged changes. Give it once the lost brokers are off for good, and the
+      // report without it has been read (journal/bugs/43-lost-vnode.md).
       @Option(
               names = "--accept-loss",
               description = "Give up what only the lost replicas had. Without it, nothing changes.")

@@ -8,7 +8,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The settings of a topic that a command line names. Those it leaves out stay as they are. */
+/**
+ * The settings of a topic that a command line names. Those it leaves out stay as they are. {@link
+ * TopicSettings#DEFAULT} says why retention and a segment's age are off.
+ */
 final class SettingsFlags {
   @Option(
       names = "--min-ranges",

@@ -81,6 +81,9 @@ public final class TokenCommands {
                 "A NAME that ends with * is a prefix. Repeat the flag for more rights."
               })
           List<AccessRule> rules,
+      // Keeps one token from taking a broker's bandwidth; the gain to others was not measured. Off,
+      // since no rate suits every client. Give it where tenants share a cluster (docs/security.md).
+      // It has no journal entry of its own: journal/access-tokens.md is about tokens.
       @Option(
               names = "--quota",
               paramLabel = "SIZE",

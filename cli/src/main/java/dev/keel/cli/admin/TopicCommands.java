@@ -96,6 +96,9 @@ public final class TopicCommands {
       footer = "  keel topic revive arrivals --accept-loss")
   void revive(
       @Parameters(paramLabel = "TOPIC") TopicName topic,
+      // Brings an offline range back, which is no gain to measure. Off, since it gives up
+      // acknowledged records. Give it once the lost brokers are off for good
+      // (journal/offline-ranges.md).
       @Option(
               names = "--accept-loss",
               description = "Give up the records that only the lost replicas had.")

@@ -87,6 +87,9 @@ public final class BrokerCommand implements Runnable {
       description = "Its name for life. Default: the advertised address.")
   @Nullable String id;
 
+  // Lets a cluster outlive the loss of a zone. Off, since only the operator knows which brokers
+  // fail together. Give it if there are three zones or more. Its cost in latency was not measured
+  // (journal/zones-load-and-drains.md).
   @Option(
       names = "--zone",
       paramLabel = "NAME",
@@ -105,6 +108,9 @@ public final class BrokerCommand implements Runnable {
       description = "HOST:PORT for HTTP. Default: the port after that of --listen.")
   @Nullable Address http;
 
+  // Serves the Python and Node.js clients, which produced 39,000 to 44,000 and 128,000 to 143,000
+  // records a second (docs/performance.md). Off, since it opens a port that Java and HTTP clients
+  // do not need. Turn it on for those two, or any gRPC stub (journal/grpc-api.md).
   @Option(names = "--grpc", paramLabel = "ADDR", description = "HOST:PORT for gRPC. Default: none.")
   @Nullable Address grpc;
 
@@ -114,6 +120,9 @@ public final class BrokerCommand implements Runnable {
 
   @Mixin ExposureCheck exposure = new ExposureCheck();
 
+  // Limits each client to its own topics and groups. Off, since the operator must make the secret
+  // and hand out tokens. Turn it on for any broker that listens beyond loopback. Its cost in
+  // throughput was not measured (journal/access-tokens.md).
   @Option(
       names = "--bootstrap-token-file",
       paramLabel = "FILE",

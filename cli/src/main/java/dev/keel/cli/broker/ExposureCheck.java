@@ -15,6 +15,9 @@ final class ExposureCheck {
   private static final Logger LOG = LoggerFactory.getLogger(ExposureCheck.class);
 
   // Without the fallback, the flag would turn off what KEEL_INSECURE has turned on.
+  // Saves setting up certificates and tokens, and the sixth of the events for each core that TLS
+  // costs (journal/tls.md). Off, since whoever reaches the port could then read and change every
+  // record. Turn it on only on a network where everyone is trusted.
   @Option(
       names = "--insecure",
       fallbackValue = "true",

@@ -13,6 +13,9 @@ import picocli.CommandLine.Option;
 final class TlsFlags {
   private static final int RELOAD_SECONDS = 2;
 
+  // Keeps traffic private, and strangers from posing as brokers. Off, since it needs certificates;
+  // it also costs a sixth of the events for each core, and doubles the slice's p99
+  // (journal/tls.md). Turn it on for any broker that listens beyond loopback.
   @Option(
       names = "--tls-cert",
       paramLabel = "FILE",

@@ -52,6 +52,8 @@ public final class DevCommand implements Runnable {
           "Broker i, from 0, has PORT+2i, PORT+2i+1 for HTTP, PORT+2i+100 for gRPC, and PORT+2i+101 for Kafka. Default: ${DEFAULT-VALUE}.")
   int port = ServerOption.DEV_PORT;
 
+  // Gives the console something to show; its load was not measured. Off, since it writes invented
+  // records into the cluster. Turn it on for a first look at Keel (journal/console.md).
   @Option(
       names = "--demo",
       description =

@@ -60,6 +60,9 @@ public final class ConsumeCommand implements Runnable {
       description = "Stop once no record has come for this long.")
   Duration idle = Duration.ofNanos(Long.MAX_VALUE);
 
+  // Keeps a reader going where it would stop with CURSOR_EXPIRED, which is no gain to measure. Off,
+  // since it passes over deleted or lost records without a word. Turn it on where fresh records
+  // matter more than all of them (journal/clocks-and-the-floor.md).
   @Option(
       names = "--skip-expired",
       description = "Carry on from the oldest record if retention has overtaken the cursor.")

@@ -8,6 +8,7 @@ import picocli.CommandLine.ScopeType;
 
 /** Prints a command's result, for a person or for a script. */
 public final class ResultPrinter {
+  // For scripts; off, since people read text. It has no measured gain, and no journal entry.
   @Option(names = "--json", description = "Print JSON.", scope = ScopeType.INHERIT)
   boolean json;
 

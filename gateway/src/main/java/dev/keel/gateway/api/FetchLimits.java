@@ -22,6 +22,9 @@ public record FetchLimits(int max, Duration maxWait, boolean skipExpired) {
     if (max == 0) {
       throw fields.bad("max", "must be at least 1");
     }
+    // skipExpired keeps a reader going past deleted or lost records, which is no gain to measure.
+    // Off, since it passes over them without a word. Turn it on where fresh records matter more
+    // than all of them (journal/clocks-and-the-floor.md).
     return clamped(max, fields.number("waitMs").orElse(0L), fields.flag("skipExpired"));
   }
 

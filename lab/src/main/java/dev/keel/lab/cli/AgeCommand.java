@@ -34,6 +34,7 @@ final class AgeCommand implements Callable<Integer> {
   @Option(names = "--dir", paramLabel = "DIR", description = "Where to write; a year takes 2 GB.")
   Path directory = Workspace.temporary();
 
+  // For scripts; off, since people read text. It has no measured gain, and no journal entry.
   @Option(names = "--json", description = "Print each age's figures as one JSON object.")
   boolean json;
 

@@ -53,9 +53,12 @@ final class BenchCommand implements Callable<Integer> {
           "Multiplies the length of every phase, and the time at which each fault starts.")
   double timeFactor = 1;
 
+  // Finds the limit, where a plain run tries one rate. Off, since it takes many runs. Turn it on to
+  // size or compare systems (journal/the-baseline.md). It has no gain to measure.
   @Option(names = "--capacity", description = "Search for the highest rate that meets the target.")
   boolean capacity;
 
+  // For scripts; off, since people read text. It has no measured gain, and no journal entry.
   @Option(names = "--json", description = "Print one JSON object in place of the table.")
   boolean json;
 

@@ -68,9 +68,12 @@ final class ChaosCommand implements Callable<Integer> {
       description = "For disks and logs, which a breach leaves there.")
   Path directory = Workspace.temporary();
 
+  // Puts handshakes under the faults too, which is no gain to measure. Off, like a broker's TLS.
+  // Turn it on after a change to TLS or to dialling (journal/tls.md).
   @Option(names = "--tls", description = "Use TLS on every connection. Not with --server.")
   boolean tls;
 
+  // For scripts; off, since people read text. It has no measured gain, and no journal entry.
   @Option(names = "--json", description = "Print one JSON object in place of the list.")
   boolean json;
 

@@ -37,6 +37,7 @@ final class CheckCommand implements Callable<Integer> {
       description = "One operation on each line, as in docs/checking.md.")
   Path file = Path.of("");
 
+  // For scripts; off, since people read text. It has no measured gain, and no journal entry.
   @Option(names = "--json", description = "Print the verdict as one JSON object.")
   boolean json;
 

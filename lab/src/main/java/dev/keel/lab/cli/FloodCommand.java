@@ -28,6 +28,8 @@ final class FloodCommand implements Callable<Integer> {
       description = "Of ${COMPLETION-CANDIDATES}. Default: all.")
   List<FloodKind> kinds = List.of(FloodKind.values());
 
+  // Floods the handshakes and token checks too, which is no gain to measure. Off, like a broker's
+  // TLS. Turn it on after a change to a listener (journal/hostile-clients.md).
   @Option(names = "--secure", description = "With TLS and access tokens.")
   boolean secure;
 

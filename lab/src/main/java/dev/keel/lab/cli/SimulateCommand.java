@@ -42,9 +42,12 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--threads", paramLabel = "T", description = "Default: one for each core.")
   int threads = Runtime.getRuntime().availableProcessors();
 
+  // For scripts; off, since people read text. It has no measured gain, and no journal entry.
   @Option(names = "--json", description = "Print the result as one JSON object.")
   boolean json;
 
+  // This and --frames show why a seed fails, which is no gain to measure. Off, since they print a
+  // great deal. Turn them on to replay one seed (journal/simulator.md).
   @Option(names = "--timeline", description = "Show one run's faults and its brokers' logs.")
   boolean timeline;
 

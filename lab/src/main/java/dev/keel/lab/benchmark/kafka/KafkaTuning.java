@@ -103,6 +103,8 @@ record KafkaTuning(boolean flushEveryAppend) {
     settings.put("num.recovery.threads.per.data.dir", "8");
     int cores = Runtime.getRuntime().availableProcessors();
     settings.put("num.network.threads", String.valueOf(Math.clamp(cores / 8, 2, 8)));
+    // Makes Kafka as durable as Keel. Off, as in Kafka: on one busy topic it raised p99 from 12 ms
+    // to 147 (journal/the-baseline.md). Turn it on to compare at equal durability.
     if (flushEveryAppend) {
       settings.put("log.flush.interval.messages", "1");
       // A thread flushes one partition at a time, so only more threads can keep the disk busy.
