@@ -2,6 +2,8 @@
 
 **Showed:** All brokers lost power, and one bit of one disk's last journal write was wrong. An acknowledged record was gone, and nothing reported it. A journal that lost its end together with its `watermark` file did the same.
 
+**Found by:** the reviewer of storage, and the reviewer of the admitted limits, for the first list.
+
 **Cause:** The [flush watermark](../flush-watermark.md) was fsynced in the background, after the acknowledgment, and one that was missing or broken counted as 0. So the damaged group passed for a torn one, and its broker helped to seal the record out.
 
 **Fix:** The journal's thread fsyncs the watermark before it acknowledges anything, votes and fences included. The watermark's own thread is gone. The file has two slots, written in turn, so that a torn write can be told from damage. A missing watermark beside a journal is damage.

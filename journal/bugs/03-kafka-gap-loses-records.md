@@ -2,6 +2,8 @@
 
 **Showed:** a producer that sent batch N+1 on a new connection before it resent N had N acknowledged, and never stored. franz-go does that with its defaults.
 
+**Found by:** the reviewer of the clients, for the first list.
+
 **Cause:** sequence numbers were checked only within a connection. A writer sees only its own range's records, so it cannot notice a gap, and took every lower number for stored.
 
 **Fix:** the topic's vnode keeps, for each name, the number below which all is stored. The listener reports it before it acknowledges a batch (`MarkStored`), and a connection's first batch

@@ -2,6 +2,8 @@
 
 **Showed:** Three empty brokers, whose seeds named only each other, joined another cluster. Emptying them cost it half of its vnodes.
 
+**Found by:** the reviewer of Raft and membership, for the first list.
+
 **Cause:** A cluster hails the addresses at which its brokers once were, and a broker with no cluster adopted the map of whoever pinged it.
 
 **Fix:** A first map must come from a seed, or its roster must have this broker's id and address (`GossipMessenger.adopt`).

@@ -2,6 +2,8 @@
 
 **Showed:** by reading; it was an admitted limit. It was not tried on such a file system.
 
+**Found by:** the authors of the documents, which admitted it.
+
 **Cause:** the reserve was a file of zeros.
 
 **Fix:** `DiskFile.occupy` writes random bytes to a real file.

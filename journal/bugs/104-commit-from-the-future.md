@@ -2,6 +2,8 @@
 
 **Showed:** Such a commit was ok, and the group skipped the records that were later written below it. A reader from such a cursor skipped them too, with no error.
 
+**Found by:** a developer or a reviewer of the fixes; which was not recorded.
+
 **Cause:** Only the client library and the gateways checked a commit's positions. The coordinator does not know a topic's end.
 
 **Fix:** A writer refuses a stream that begins beyond its last record, and the coordinator checks every commit (`CommitVerifier`). A writer signs its acknowledged end in each delivery to a member, and the commit

@@ -2,6 +2,8 @@
 
 **Showed:** all brokers were restored while their clocks were a year behind. A cursor from before was refused as beyond the end, until the clocks were right and the range next failed over. It then skipped all that lay between. If the clocks were instead a year ahead at some failover before the backup, the cursor skips at once and ids are used twice, at any restore in that year.
 
+**Found by:** a developer or a reviewer of the fixes; which was not recorded.
+
 **Cause:** the [gap after a restore](04-restore-skips-new-records.md) came from the time of day. The restart after the backup and the one after the restore begin from the same disks, and nothing else on the brokers says which is the later.
 
 **Fix:** no clock is read. The gap is random, up to 2^54 positions, so a position's high bits are in effect a random epoch, which every cursor and id names at no cost in format.

@@ -2,6 +2,8 @@
 
 **Showed:** a fiftieth of twenty old files was dead, and half of the newest. On a slow disk, none of the newest had been touched after five minutes. A large disk would be rewritten whole before it took records again.
 
+**Found by:** a developer or a reviewer of the fixes; which was not recorded.
+
 **Cause:** the fix of [99](99-small-deletion-frees-nothing.md) made any dead byte worth a rewrite, and the queue goes by age.
 
 **Fix:** the queue again holds only files of which a sixteenth is dead. When it has no work and records are refused, the file with the largest dead share is rewritten (`CompactionPolicy.lastResort`).

@@ -2,6 +2,8 @@
 
 **Showed:** at round trips of up to 0.8 s, 83 brokers of a side of 101 (in 201) answered `MINORITY`, and the last until 26 s after the cut.
 
+**Found by:** a developer or a reviewer of the fixes; which was not recorded.
+
 **Cause:** such a side needs the answer of every one of its brokers, and a count dropped those that came after its 0.7 or 1.4 s. A ping that must first dial takes longer. The next count waited until one of the few slow brokers was hailed, among the many that were gone.
 
 **Fix:** a count still decides when its patience ends, but answers that come within 3 s of the ping complete it, and undo that verdict. The `MajorityProof` bounds a real minority as before.

@@ -3,6 +3,8 @@
 **Showed:** half a minute after the revocation, it still gave the token its view of the cluster. Promise S7 says that a revoked token stops working within seconds.
 It served its status and metrics too, and described topics and groups where its side had a vnode's majority.
 
+**Found by:** a developer or a reviewer of the fixes; which was not recorded.
+
 **Cause:** revocations come by gossip, and the broker heard none. The mirror case was open too: a minority with the root's majority confirmed a revocation that the serving brokers could not hear.
 
 **Fix:** a revocation is accepted only outside a minority, and a broker serves a revocable token only outside one (`Authenticator.doubtAbout`), on every protocol. It refuses too while its proof of a majority has expired, and from

@@ -3,6 +3,8 @@
 **Showed:** once one caller of a gateway had 10,000 members in a vnode, another's join there was refused as `OVERLOADED`. Promise S13 says that a flood fails no well-behaved call.
 A token could use up a vnode's [memory for groups](69-fine-cursors.md) in the same way, without a gateway.
 
+**Found by:** a developer or a reviewer of the fixes; which was not recorded.
+
 **Cause:** members were counted by connection, and a gateway's callers share one. Groups were counted by vnode. Nothing was counted by token.
 
 **Fix:** a join carries its token's owner, and a group is charged to the owner that made it. A connection's members are counted for each owner. In `GroupBudget` an owner must leave free a third of what it holds to make a group,

@@ -2,6 +2,8 @@
 
 **Showed:** A variant of `FineCursorsIT` ([bug 69](69-fine-cursors.md)) waited only 250 ms for each 20 joins. Two of three brokers of 512 MiB ran out of memory. They started again and stayed up.
 
+**Found by:** a developer or a reviewer of the fixes; which was not recorded.
+
 **Cause:** Requests in progress were weighed by their decoded size, about 0.3 MiB for such a join, but their limits had two holes. This is from reading, and from the tests below: no heap dump was taken.
 
 - The limits ignored the heap: 256 MiB for clients, and 128 MiB for one connection.

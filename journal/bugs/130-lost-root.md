@@ -2,6 +2,8 @@
 
 **Showed:** with three of the root's five disks gone, or two of three, no broker ever joined or was replaced again, no vnode was repaired, and no token could be revoked. It was part of [43](43-lost-vnode.md).
 
+**Found by:** a developer or a reviewer of the fixes; which was not recorded.
+
 **Cause:** only the root's own log can change its voters, and that needs the old majority.
 
 **Fix:** `keel cluster recover root --accept-loss` (`RootRecovery`). It needs no surviving replica, since every broker saves a map before it acts on it, and keeps the list of tokens.

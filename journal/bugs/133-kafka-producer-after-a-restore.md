@@ -2,6 +2,8 @@
 
 **Showed:** in `checks/clients --faults restore`, seed 310805. Kafka's Java producer stored nothing for 120 s, and librdkafka nothing until the run ended. All other clients went on within 6 s.
 
+**Found by:** the tester who ran the outside checks.
+
 **Cause:** the restored vnode has an earlier number below which all is stored. The producer's next batch begins beyond it, so the fix of [3](03-kafka-gap-loses-records.md) refuses it with an error that clients retry.
 The batches in between were acknowledged, and never come again. Only a timeout makes the producer begin a new epoch.
 

@@ -2,6 +2,8 @@
 
 **Showed:** a delivery that had waited while only the wall clock advanced by 11 s was handed out, though the member had been expelled.
 
+**Found by:** a developer or a reviewer of the fixes; which was not recorded.
+
 **Cause:** they measured the 8 s since an answered call by the monotonic clock, which stands still in a suspension. The Java client uses both clocks.
 
 **Fix:** so do they.

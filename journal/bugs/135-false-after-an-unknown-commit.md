@@ -2,6 +2,8 @@
 
 **Showed:** a commit raised, the member polled on and lost its keys, and the next commit returned false. If the first had taken effect its records never came again, and a caller that bills after its commit missed them.
 
+**Found by:** a developer or a reviewer of the fixes; which was not recorded.
+
 **Cause:** the broker's refusal speaks only of the last cursor, and the client took it for all records since the last success.
 
 **Fix:** the client remembers a commit whose outcome is unknown. If the cursor has moved since, the loss of the keys is reported as unknown.

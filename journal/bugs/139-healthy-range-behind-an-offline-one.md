@@ -2,6 +2,8 @@
 
 **Showed:** in `checks/clients --faults two_disks`, seeds 310805 and 310807. A Java member got nothing of a healthy range for 9 s, while other clients did. Two lost replicas should take only their own range's keys offline (D10).
 
+**Found by:** the tester who ran the outside checks.
+
 **Cause:** a client has one look-up at a time for a topic. One that named only the offline range was refused, and so retried until its timeout, while the healthy range waited for its turn.
 `SegmentLocator` avoided that by an empty answer, but only once the range's brokers were lost, 30 s later.
 

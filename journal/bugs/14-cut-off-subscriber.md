@@ -2,6 +2,8 @@
 
 **Showed:** With a backlog, the expired member began 19,067 of 20,000 records after the takeover.
 
+**Found by:** the reviewer of groups and cursors, for the first list.
+
 **Cause:** The client had no session timeout of its own. It handed out its whole buffer until a coordinator said `UNKNOWN_MEMBER`.
 
 **Fix:** `MemberSession` notes when its last answered heartbeat or sync was sent. From 8 s after that, polls give no record and a subscription begins no handler, until the coordinator answers again. That is under the 8.5 s which a new coordinator allows. Python and Node have no buffer, but a delivery can wait for a frozen process: they confirm the session before they hand out a late one. It is a timeout, so it is no fence: commits remain that.

@@ -2,6 +2,8 @@
 
 **Showed:** seven brokers were initialized, and the three seeds were cut off before they got the map. After a restart, a second `init` made a cluster of those three.
 
+**Found by:** a developer or a reviewer of the fixes; which was not recorded.
+
 **Cause:** an initializer's mark was kept in memory only.
 
 **Fix:** a broker saves the mark in its identity file before it answers the initializer. While that one is silent, `init` names it and says what to do.

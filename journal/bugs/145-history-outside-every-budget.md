@@ -2,6 +2,8 @@
 
 **Showed:** by reading, and in the test below, where nothing stopped them at any heap. No broker was run out of memory. Each takes 29 bytes of each replica's heap until retention deletes it, and a topic may have segments of 1 KiB and no retention.
 
+**Found by:** a developer or a reviewer of the fixes; which was not recorded.
+
 **Cause:** a vnode's groups, producers and ranges had budgets, but not its sealed segments, since a seal cannot be refused.
 
 **Fix:** the leader refuses what causes seals (`HistoryBudget`). Once a broker's vnodes would have a third of its heap in them, producers and splits get `DISK_FULL`, with a message that says what to do. An eighth later routine rolls

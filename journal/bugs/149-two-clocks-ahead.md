@@ -2,6 +2,8 @@
 
 **Showed:** two brokers' clocks jumped eight days ahead, and a topic with a week's retention lost a record that was seconds old.
 
+**Found by:** the authors of the documents, which admitted it.
+
 **Cause:** retention goes by [the majority's time of day](../clocks-and-the-floor.md).
 
 **Fix:** a segment must also be old by its vnode's uptime (`VnodeClock`), which only the leaders' monotonic clocks raise. A leader saves it in Raft at doubling intervals, so that short terms add up too (`LeaderUptime`).

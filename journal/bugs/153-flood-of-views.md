@@ -2,6 +2,8 @@
 
 **Showed:** one connection to each of three real brokers pipelined `View`, with a token that could only describe one topic. In 15 s a tenant's reader got 3,282 of 30,000 records, and 1,097 of its 1,500 HTTP calls timed out.
 
+**Found by:** a reviewer of the fixes of security.
+
 **Cause:** the request has a few bytes and passed no queue, so a connection could have 250,000 in progress. The data loop encoded each answer, even once the connection was closed.
 `GetRoutes` passed no queue either, and a flood of it failed 136 of 1,000 HTTP calls. A vnode's listing or search did pass a queue, but weighed the same whatever the vnode held. It is a sibling of [73](73-fan-out.md).
 

@@ -2,6 +2,8 @@
 
 **Showed:** after one bad sector, none of a file's records could be read, which may be 2 GiB. Its copies could then repair neither themselves nor a replica that was damaged at another place.
 
+**Found by:** a reviewer of the fixes of storage.
+
 **Cause:** every record is found through the header and its run's root, and each was stored once.
 
 **Fix:** a root is stored again in other pages of the device, and the scrub checks both. A reader reports a damaged header or root as before, and goes on with the root that is intact.

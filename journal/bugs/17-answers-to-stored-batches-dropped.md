@@ -2,6 +2,8 @@
 
 **Showed:** with two of five brokers down for longer than `message.timeout.ms`, records of topics that stayed available were stored again in each new epoch.
 
+**Found by:** the reviewer of the clients, for the first list.
+
 **Cause:** after a failed batch the connection closed without the responses of later requests, which had been stored. The producer numbered those records afresh.
 
 **Fix:** a connection answers every request that it has begun. An outage no longer closes it: the batches of a failing partition are refused at once, while the listener asks in the background whether it is back.

@@ -2,6 +2,8 @@
 
 **Showed:** a range's last segment had copies only on lost brokers, and its vnode was [recovered](43-lost-vnode.md). The brokers returned and kept their copies, but no command listed or read them.
 
+**Found by:** a reviewer of the fixes of recovery.
+
 **Cause:** a recovery records possible tails only for the segments that something mentions.
 
 **Fix:** a broker's audit names its copies from before a recovery, and the vnode lists those that it does not know as orphaned tails. The audit runs when a broker starts or registers again.

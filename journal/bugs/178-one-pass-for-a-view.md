@@ -3,6 +3,8 @@
 **Showed:** in the check of the clients (seed 320004, with TLS, at a load of 175) `keel token create` said that no broker answers, while two of three were serving.
 On a whole cluster the command fails too if its JVM is slowed with `-Xint`. On the simulator, a client with a round trip of 1.2 s can produce, and cannot get a view.
 
+**Found by:** the tester who ran the outside checks.
+
 **Cause:** `ClusterDiscovery.fetchView` asks each seed once, and nothing tries again. A new connection is given up after 0.9 s, which includes the handshakes of TCP and TLS. Produces are retried, and so get through.
 Creating and revoking tokens both begin with a view. So a false suspicion costs more than a seal or an election (X2).
 

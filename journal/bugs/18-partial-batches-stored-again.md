@@ -2,6 +2,8 @@
 
 **Showed:** during an outage of some of a topic's ranges, 196 of 659 acknowledged records were stored up to three times.
 
+**Found by:** the reviewer of the clients, for the first list.
+
 **Cause:** the listener stored the part of a batch whose ranges were up, and failed the batch. After each timeout the producer numbered the same records afresh.
 
 **Fix:** `WriterCheck` asks the vnode whether all of a batch's keys have a writer before any record is sent, and a batch waits behind one that is overdue.

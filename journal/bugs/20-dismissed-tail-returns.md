@@ -2,6 +2,8 @@
 
 **Showed:** a drained broker could not be removed, and an operator who followed the documents published records twice. Seeds 5007 and 16919.
 
+**Found by:** the reviewers of segments and of the admitted limits, and the tester who ran the outside check, for the first list.
+
 **Cause:** A tail was recorded whenever a completed copy turned out too long. A verdict neither cut the copy nor was remembered.
 
 **Fix:** Only a seal records a possible tail, for each copy that it did not hear from, and only a verdict removes it. Every path that deletes a copy asks `PossibleTails`. Any other copy is discarded like the rest, however long it is. See [the design](../orphaned-tails.md).

@@ -2,6 +2,8 @@
 
 **Showed:** `cluster status --wait` failed for good, over records that were in the topic already.
 
+**Found by:** the tester who ran the outside check, for the first list.
+
 **Cause:** The audit had to ask both other replicas, and a lost disk proves nothing.
 
 **Fix:** A replica's answer to a fence names its last boots, and the seal records them. The audit needs only those and the holder's watermarks.

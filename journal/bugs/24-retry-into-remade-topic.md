@@ -2,6 +2,8 @@
 
 **Showed:** an acknowledgment was lost, and the topic was deleted and made again. Python's, Node's and Kafka's producers then stored the record a second time, under another id.
 
+**Found by:** the reviewer of the clients, for the first list.
+
 **Cause:** only the gateway's own producer knew which topic an attempt had gone to, and a resend got a new one.
 
 **Fix:** gRPC's `ProduceRequest` may quote the topic's id. The Python and Node producers do, and are told *unknown*, as Java's is. Kafka's requests cannot, so a vnode keeps a deleted topic's Kafka names until they expire,

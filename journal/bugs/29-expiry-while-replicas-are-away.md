@@ -2,6 +2,8 @@
 
 **Showed:** A group that had committed everything got `CURSOR_EXPIRED`.
 
+**Found by:** the reviewer of the admitted limits, for the first list.
+
 **Cause:** After a minute without an answer, `ExpiryQueue` set the floor of all keys at the segments' ends.
 
 **Fix:** It waits for as long as any replica is on the roster and out of reach. It gives up only a segment whose copies are all damaged or gone, and still searches the others.

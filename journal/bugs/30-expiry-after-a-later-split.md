@@ -2,6 +2,8 @@
 
 **Showed:** Retention overtook a group, and the range was then split. The members of both halves were told, though the deleted record was in one.
 
+**Found by:** the reviewer of groups and cursors, for the first list.
+
 **Cause:** The floor has one step for each slice that existed at the deletion. To say which half had lost records would take a position for every key that ever had one, which no bounded state can hold.
 
 **Fix:** The question is no longer asked. A topic notes each range that is first split after a deletion (`SharedFloor`), and a group whose committed cursor is below that floor keeps the range's parts with one member. That member has really missed a record. Within 10 s of its skipping and committing, the parts are shared out.

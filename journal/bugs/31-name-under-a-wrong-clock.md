@@ -2,6 +2,8 @@
 
 **Showed:** the vnode leader's clock was stepped an hour ahead and back 26 times, and a name was forgotten within a minute.
 
+**Found by:** the reviewer of segments and topics, for the first list.
+
 **Cause:** each seal aged the producers by the leader's own clock, and only its steps forward counted.
 
 **Fix:** `ProducerExpiry` dates and expires producers by the time that a majority of the vnode's replicas agree on, as retention does. A date in the future is brought back.

@@ -2,6 +2,8 @@
 
 **Showed:** after 40,000 producers had each sent a record, giving the topic 1,024 ranges killed two of three brokers, and again at their restart.
 
+**Found by:** the reviewer of segments and topics, for the first list.
+
 **Cause:** each split copied every producer's entry into both halves: in the vnode's state, in its snapshots, and in each writer. Nothing bounded a topic or a vnode.
 
 **Fix:** a topic has one `ProducerTable`, which a split does not touch, and a writer inherits nothing. A producer gets its own row with the look-up that it makes after every seal anyway,

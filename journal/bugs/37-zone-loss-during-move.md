@@ -2,6 +2,8 @@
 
 **Showed:** in 3 of 100 drains with a zone lost at a random moment, a vnode never served again, though two of its three replicas never failed.
 
+**Found by:** the reviewer of Raft and membership, for the first list.
+
 **Cause:** a move promoted the newcomer and then removed the old replica. In between, two of four voters were in one zone. The root also passed through four on its way between three and five,
 and while it waited to grow, a repair could put two of its three in one zone.
 

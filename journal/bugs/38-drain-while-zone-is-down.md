@@ -2,6 +2,8 @@
 
 **Showed:** with two of the root's five replicas down, a drain of a third stopped the map for good.
 
+**Found by:** the reviewer of Raft and membership, for the first list.
+
 **Cause:** the planner asked for a majority of the five, and then removed a living voter. The leader logged that unchecked, and two of the four that remained were down.
 
 **Fix:** a leader changes the voters only if a majority of the old and of the new have just answered it ([the design](../joint-configurations.md)). `RootResizer` keeps the three replicas that

@@ -3,6 +3,8 @@
 **Showed:** with two of a vnode's three disks wiped, its topics answered `No leader answered in time` for ever. So did a join to a group of another vnode that had read one of them in the last few seconds,
 since its permits there could not be revoked.
 
+**Found by:** the reviewer of the admitted limits, for the first list.
+
 **Cause:** only a group's own log could change its voters, and that needs the old majority. Nor would forcing the voters have been enough. The survivor may lack an entry that opened a segment, whose writer would go on
 acknowledging records that no reader can find. A follower was told only a segment's id and start, so such a segment could not be taken back.
 

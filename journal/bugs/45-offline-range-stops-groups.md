@@ -2,6 +2,8 @@
 
 **Showed:** A replica was briefly down, and the other two were lost before it had caught up. No group that had ever read the topic could be joined, even for another topic.
 
+**Found by:** the reviewer of the admitted limits, for the first list.
+
 **Cause:** Since 0566e277 permits did without a follower that was down, so that follower's fence could not revoke them. And a new token waited for a revocation in every topic that the group had ever read.
 
 **Fix:** That commit is undone: a permit covers only what every follower has, so any survivor's fence revokes it. A group also stops revoking in a topic that no member reads, after one last revocation (`UnreadTopicRevoker`). That spares it a topic that later loses its vnode, or all three replicas of a range.

@@ -2,6 +2,8 @@
 
 **Showed:** at 500 entries a second, a transfer of 1,245 chunks began 44 times in three minutes, and never ended.
 
+**Found by:** the reviewer of Raft and membership, for the first list.
+
 **Cause:** each new snapshot of the leader's made the follower drop the chunks that it had, and begin again.
 
 **Fix:** a leader keeps the snapshot that a follower is fetching, and the entries that any answering follower lacks (MicroRaft's patch 28). It gives them up once the entries outweigh

@@ -2,6 +2,8 @@
 
 **Showed:** three minutes after a whole copyset was lost, 366 segments still had one or two copies.
 
+**Found by:** the reviewer of segments and topics, for the first list.
+
 **Cause:** `SegmentRereplicator` took the segments with the fewest copies first. Their tasks could never finish, and filled every broker's share.
 
 **Fix:** a segment with no complete copy on a broker that is up gets no new replica, and its tasks count as nobody's backlog. The scan leaves such segments out, so it reaches those with more copies.

@@ -2,6 +2,8 @@
 
 **Showed:** something else filled the device just after a burst. Ten minutes after every topic was deleted the broker had freed nothing, nor after a restart.
 
+**Found by:** the reviewer of the admitted limits, for the first list.
+
 **Cause:** only a checkpoint frees a file, and it needs every record sorted. More could be unsorted than the reserve held, and the reserve grew only once a second. Raft's writes then used up the rest.
 
 **Fix:** an append is admitted only once the reserve holds twice all that is unsorted, itself included. The reserve grows at once, and somewhat ahead. It gives the excess back when the device is nearly full. A sort that finds no space ends the compaction that may have taken it.

@@ -2,6 +2,8 @@
 
 **Showed:** each refused batch began a new epoch, which took one more of the 50,000 names.
 
+**Found by:** the reviewer of the clients, for the first list.
+
 **Cause:** the epoch was part of the name.
 
 **Fix:** the epoch is in the high bits of the sequence number. A late batch of an earlier epoch is thereby refused too.

@@ -2,6 +2,8 @@
 
 **Showed:** seed 775660, at 204c6c0b.
 
+**Found by:** the simulator, before the list was made.
+
 **Cause:** It is bug 20 with no disk lost. The broker's tail was cleared, and a peer was removed. The broker was then made a replica again, and its tail was recorded anew, with a peer that could no longer be asked.
 
 **Fix:** That of [20](20-dismissed-tail-returns.md).

@@ -2,6 +2,8 @@
 
 **Showed:** A token with `consume` made about 7,000 groups, each from a forged cursor of 16,384 steps. Two of three brokers ran out of memory, and did so again when they were restarted.
 
+**Found by:** the reviewer of security, for the first list.
+
 **Cause:** A vnode limited its groups, and a cursor its steps, but nothing limited their product. Commits, handovers and the layouts of wide topics could grow the same way.
 
 **Fix:** `GroupBudget` estimates the heap that a vnode's groups take, and is checked when an entry is applied. It replaces the limit of 50,000 groups. New groups get only three quarters of it, so that those that exist can go on.

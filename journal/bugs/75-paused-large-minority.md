@@ -2,6 +2,8 @@
 
 **Showed:** ten brokers of 21 acknowledged a record 10 s after the cut, against the promised 5. So did a paused broker in the half of a tie that lacks the root.
 
+**Found by:** the reviewer of the admitted limits, for the first list.
+
 **Cause:** a woken broker renewed its `MajorityProof` when half of a sample of twelve answered, and drew samples until one passed.
 
 **Fix:** only a quorum of the whole roster renews a proof that has run out. A broker of a large cluster asks three of the twelve first brokers to count for it, since whoever reaches a broker with a quorum is on its side.

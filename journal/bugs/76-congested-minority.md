@@ -2,6 +2,8 @@
 
 **Showed:** with round trips of up to 0.8 s, ten brokers of thirty acknowledged records 5.1 s after the cut. So did all 100 of a side of 201, at round trips of up to 0.4 s.
 
+**Found by:** the reviewer of Raft and membership, for the first list.
+
 **Cause:** the detector's silence extended the `MajorityProof`, which assumed that it needs under 4 s. Its waits add up to more.
 
 **Fix:** silence proves nothing now. The proof is carried forward to the first of the last twelve probes, and only while none has failed and gossip has missed nobody more, or at most one broker in fifty. Otherwise it takes [a count](75-paused-large-minority.md).

@@ -2,6 +2,8 @@
 
 **Showed:** A broker returned under its name at another address, as a pod does, and said that it was ready. When the next was stopped, no record was stored for 19 s.
 
+**Found by:** the reviewer of operations, for the first list.
+
 **Cause:** The JVM keeps a name's address for 30 s, and a failed look-up for 10 s.
 
 **Fix:** Brokers and the `keel` command keep either for one second. The Java client leaves its application's JVM alone, and its page says what to set.

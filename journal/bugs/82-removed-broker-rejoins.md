@@ -2,6 +2,8 @@
 
 **Showed:** A broker was removed while cut off or frozen. When the fault ended, the same process served again.
 
+**Found by:** the reviewer of operations, for the first list.
+
 **Cause:** Only the broker itself remembered its removal, and only if it had seen the map in which it was draining.
 
 **Fix:** The root remembers the epoch of each of the last 2,048 removals, and refuses a boot that began before it. A boot learns that epoch from its peers in the rollback check. The broker's own bookkeeping is gone.

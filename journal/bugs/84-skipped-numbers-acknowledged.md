@@ -2,6 +2,8 @@
 
 **Showed:** over HTTP, gRPC or Java, sending number 2 and then number 1 of one key gave two acknowledgments and one record. The documents admitted it.
 
+**Found by:** the authors of the documents, which admitted it.
+
 **Cause:** as for [3](03-kafka-gap-loses-records.md): a lower number was taken as proof of storage.
 
 **Fix:** a producer that begins beyond what the vnode knows to be stored raises the name's floor, before it sends anything. A record below the floor fails with `CONFLICT`, as unknown,

@@ -2,6 +2,8 @@
 
 **Showed:** two tokens with `produce` on one topic sent under one name and number. The second was acknowledged, and its record never stored. `SECURITY.md` admitted it.
 
+**Found by:** the authors of the documents, which admitted it.
+
 **Cause:** a name or an id belonged to the topic, whoever used it.
 
 **Fix:** a broker hashes every producer's identity with the owner of the caller's token (`Ownership`), and the gateways do so for their callers. The owner is the token's name,

@@ -2,6 +2,8 @@
 
 **Showed:** seed 500994, after the fix of [21](21-false-tail-after-disk-loss.md).
 
+**Found by:** the simulator.
+
 **Cause:** The holder had never heard the boot in which the witness was fenced, but had heard a later one. That looked like a boot which a rollback had undone, and the witness was lost before it could be asked.
 
 **Fix:** A connection begins with the watermarks of the sender's last four boots, so the holder learns their order.

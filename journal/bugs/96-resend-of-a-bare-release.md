@@ -2,6 +2,8 @@
 
 **Showed:** `STALE_GENERATION`, with the outcome *refused*.
 
+**Found by:** a developer or a reviewer of the fixes; which was not recorded.
+
 **Cause:** An empty cursor counted as uncommitted.
 
 **Fix:** The outcome of a stale release with no positions is *unknown*.

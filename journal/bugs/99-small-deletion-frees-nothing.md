@@ -2,6 +2,8 @@
 
 **Showed:** a full disk that held fifty topics freed no byte when one was deleted. If something else had filled the device, a large file was not rewritten even with a fifth of it dead.
 
+**Found by:** a developer or a reviewer of the fixes; which was not recorded.
+
 **Cause:** a file was rewritten only once a sixteenth of it was dead, and the space for that was kept free but not reserved.
 
 **Fix:** while the broker refuses records, any dead bytes are worth a rewrite. The reserve is at least as large as the largest sorted file.
