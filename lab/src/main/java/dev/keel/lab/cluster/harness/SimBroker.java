@@ -25,11 +25,13 @@ import dev.keel.storage.StorageSettings;
 import dev.keel.storage.space.DiskFullRetries;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One broker of a {@link SimCluster}, and the machine that it runs on. */
@@ -54,9 +56,19 @@ public final class SimBroker {
           Duration.ZERO,
           () -> {
             if (equals(supervisor) && machine.isRunning()) {
-              SimBroker.this.restart();
+              restartUnattended();
             }
           });
+    }
+
+    /** No caller is there to hear that this start has failed, so it counts as a crash. */
+    private void restartUnattended() {
+      try {
+        SimBroker.this.restart();
+      } catch (UncheckedIOException e) {
+        machine.kill();
+        crashListener.accept(e);
+      }
     }
   }
 
@@ -68,6 +80,10 @@ public final class SimBroker {
   private final BrokerMetrics metrics = BrokerMetrics.in(registry);
   private @Nullable BrokerNode node;
   private @Nullable Supervisor supervisor;
+  private Consumer<RuntimeException> crashListener =
+      cause -> {
+        throw cause;
+      };
   private boolean mayStop;
   private @Nullable String whyStopped;
 
@@ -185,6 +201,12 @@ public final class SimBroker {
   /** From now on it may stop by itself, which otherwise fails the test. */
   public void allowToStop() {
     mayStop = true;
+  }
+
+  /** As {@link Machine#onCrash}, and also if a restart that the broker asked for itself fails. */
+  public void onCrash(Consumer<RuntimeException> listener) {
+    crashListener = listener;
+    machine.onCrash(listener);
   }
 
   /** What it said when it last stopped by itself. */

@@ -88,7 +88,7 @@ final class SimCrashFaults {
         .undoneBy(drive::cancelFlushFailure)
         .lingering(FLUSH_TRAP)
         .endAfter(FLUSH_TRAP);
-    broker.machine().onCrash(cause -> crashed(broker, cause));
+    broker.onCrash(cause -> crashed(broker, cause));
     drive.failNextFlush();
   }
 
