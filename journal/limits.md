@@ -149,13 +149,13 @@ two [at 100 brokers](failure-detector.md), 32 s in [the three stories](the-three
 | Planning may stall the root's leader at 400 brokers | **not settled** | Not timed on real brokers |
 | A cut of two brokers drew 100,000 look-ups a second from 19,000 groups | **not settled** | Not run again |
 | Some partial cuts, such as a dead broker and one cut link, stall produces for as long as they last | **not settled** | Seen on the simulator, and not diagnosed |
-| With every disk full and 1,500 topics failing over, reads timed out for 50 s | open | 183 |
+| With every disk full and 1,500 topics failing over, reads timed out for 50 s | fixed | 183: `FullClusterStallTest` |
 | Random runs of a vnode's recovery lacked records | open | Of about 500, two had lost every replica of a segment, one of them silently (171). In four, a fresh minority had acknowledged records (83), and was then given up |
 | A recovery chains a whole topic in one turn of the control loop | **not settled** | By reading, a very long history could stall it for good |
 | Kafka's Java producer can have over five batches unacknowledged after a change of leader | **not settled** | Bug 102's fix notes only five |
 | On a very busy machine, clients waited 2.2 to 8 s at one broker's failure | **not settled** | Bug 78 explains only Kafka's waits at pauses and isolations |
 | `OverloadTest`'s two cases of disks that cannot keep up fail on about one other seed in ten | **not settled** | They store 8 to 13% less since the fix of 116. Before it, one failed on one seed in 16 |
-| Seed 3002715 of `simulate` fails at 4b158c97 | **not settled** | A broker rightly stopped at an injected failure of fsync, in a start by `SimBroker.Supervisor`. The harness expects that only of its other starts, and has not been mended |
+| Seed 3002715 of `simulate` fails at 4b158c97 | fixed | A fault of the harness. A broker rightly stopped at an injected failure of fsync, in a restart of its own. That now counts as a crash, which only such a failure excuses: `FailedRestartTest` |
 | `DamageTest` no longer demands that a read notices a flipped header or root | **not settled** | Since 159 the mirror serves the records. Only `ScrubTest` demands that the damage is found |
 | A stray monotonic clock mistimes records | **not settled** | The second half of row 14. Not examined |
 

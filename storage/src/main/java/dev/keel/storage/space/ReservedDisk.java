@@ -174,25 +174,37 @@ public final class ReservedDisk implements Disk {
 
   private final class ReservedFile extends ForwardingFile {
     private final String name;
+    private long unflushedBytes;
 
     ReservedFile(String name, DiskFile file) {
       super(file);
       this.name = name;
     }
 
+    /**
+     * A long write comes a buffer at a time. It asks for as much again as it has written, or each
+     * buffer would cost a release, whose fsync holds up the journal.
+     */
     @Override
     public void write(long offset, ByteBuffer from) {
       int length = from.remaining();
       var unused =
           retryWithReserve(
               name,
-              length,
+              Math.max(length, unflushedBytes),
               () -> {
                 super.write(offset, from.duplicate());
                 return from;
               });
       from.position(from.limit());
+      unflushedBytes += length;
       writtenBytes.addAndGet(length);
+    }
+
+    @Override
+    public void flush() {
+      super.flush();
+      unflushedBytes = 0;
     }
   }
 }

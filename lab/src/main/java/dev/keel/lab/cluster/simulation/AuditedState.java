@@ -1,7 +1,6 @@
 package dev.keel.lab.cluster.simulation;
 
 import dev.keel.client.Start;
-import dev.keel.common.KeelException;
 import dev.keel.lab.checker.AppRecord;
 import dev.keel.lab.checker.History;
 import dev.keel.lab.checker.Operation;
@@ -9,8 +8,6 @@ import dev.keel.lab.checker.TopicKey;
 import dev.keel.lab.checker.recording.HistoryRecorder;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.group.GroupDescription;
-import dev.keel.protocol.result.Failure;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -39,22 +36,6 @@ final class AuditedState {
   void checkAfter(String act) {
     checkRecords(act, topics.stream().flatMap(this::readAll).toList());
     groups.forEach(group -> checkCommitted(act, group, describe(group.name().value())));
-  }
-
-  /** A read may time out where no deadline is promised, but the records must still come. */
-  void checkAfter(String act, Duration patience) {
-    Duration deadline = cluster.world().now().plus(patience);
-    while (true) {
-      try {
-        checkAfter(act);
-        return;
-      } catch (KeelException e) {
-        if (!Failure.of(e).isTransient() || cluster.world().now().compareTo(deadline) > 0) {
-          throw e;
-        }
-        cluster.runFor(Duration.ofMillis(100));
-      }
-    }
   }
 
   /** The recorder notes each id and timestamp, so the checker sees any that has changed. */

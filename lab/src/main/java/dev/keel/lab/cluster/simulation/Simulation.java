@@ -182,7 +182,7 @@ public final class Simulation {
       runLog.note("filling every disk");
       runLog.count(FaultCase.EVERY_DISK_FILLED);
       new FullClusterCheck(cluster).run();
-      audited.checkAfter("every disk was filled", TIMEOUT);
+      audited.checkAfter("every disk was filled");
       return;
     }
     if (new ZoneLoss(cluster, runLog).play()) {
