@@ -20,7 +20,8 @@ import org.apache.kafka.common.requests.MetadataRequest;
 
 /**
  * Names a leader for each of a producer's topics, and lists those and the seeds. Any listener takes
- * any batch, so a leader is only advice: the topic's vnode keeps a producer's batches in order.
+ * any batch, so a leader is only advice: the topic's vnode keeps a producer's batches in order, in
+ * a {@link PartitionStream} or a {@link PlainStream}.
  */
 final class MetadataResponder {
   private static final int MAX_KNOWN_TOPICS = 50_000;

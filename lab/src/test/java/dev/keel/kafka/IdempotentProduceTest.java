@@ -292,7 +292,8 @@ class IdempotentProduceTest {
         new MetadataResponder(
             new ListenerDirectory(settings, Optional::empty, () -> false),
             cluster.client().admin()),
-        new MemoryBudget(1 << 20));
+        new MemoryBudget(1 << 20),
+        new PlainStreams(LISTENER, 1));
   }
 
   private Errors answer(ProduceResponder connection, int epoch, int sequence, String... keys) {
@@ -323,7 +324,11 @@ class IdempotentProduceTest {
     request.topicData().add(new TopicProduceData().setName(TOPIC).setPartitionData(List.of(batch)));
     exchanges.add(new KafkaExchange(new MemoryBudget(1 << 20)));
     return connection
-        .produce(request, Authenticator.disabled().authenticate(null, "test"), exchanges.getLast())
+        .produce(
+            request,
+            "feed",
+            Authenticator.disabled().authenticate(null, "test"),
+            exchanges.getLast())
         .thenApply(
             response -> response.responses().iterator().next().partitionResponses().getFirst())
         .thenApply(response -> Errors.forCode(response.errorCode()));

@@ -3,6 +3,7 @@ package dev.keel.broker.topic.producers;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.NameClaim;
+import dev.keel.protocol.segment.NameHolder;
 import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.RecentBatches;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param usedByMillis a time by which the name had last been used, or {@link ProducerTable#UNDATED}
  * @param recent only Kafka's producers have any
  * @param owner a hash of the owner whose share it takes, or 0
+ * @param holder only for the name of a Kafka producer without idempotence
  */
 public record NamedProducer(
     ProducerId name,
@@ -28,7 +30,8 @@ public record NamedProducer(
     long usedByMillis,
     boolean outlivesTopic,
     @Nullable RecentBatches recent,
-    long owner) {
+    long owner,
+    @Nullable NameHolder holder) {
   static NamedProducer of(ClaimName claim, long incarnation) {
     return new NamedProducer(
         claim.name(),
@@ -40,7 +43,8 @@ public record NamedProducer(
         ProducerTable.UNDATED,
         claim.rules().outlivesTopic(),
         null,
-        ownerOf(claim));
+        ownerOf(claim),
+        null);
   }
 
   static long ownerOf(ClaimName claim) {
@@ -69,7 +73,17 @@ public record NamedProducer(
     long raised = Math.max(next, sequence);
     StepFunction left = ahead.map(last -> last < raised ? StepFunction.ABSENT : last);
     return new NamedProducer(
-        name, incarnation, floor, losses, raised, left, usedByMillis, outlivesTopic, recent, owner);
+        name,
+        incarnation,
+        floor,
+        losses,
+        raised,
+        left,
+        usedByMillis,
+        outlivesTopic,
+        recent,
+        owner,
+        holder);
   }
 
   /**
@@ -87,7 +101,8 @@ public record NamedProducer(
         usedByMillis,
         outlivesTopic,
         recent,
-        owner);
+        owner,
+        holder);
   }
 
   /**
@@ -97,13 +112,57 @@ public record NamedProducer(
   NamedProducer afterLoss() {
     int counted = outlivesTopic ? losses : losses + 1;
     return new NamedProducer(
-        name, incarnation, next, counted, next, ahead, usedByMillis, outlivesTopic, recent, owner);
+        name,
+        incarnation,
+        next,
+        counted,
+        next,
+        ahead,
+        usedByMillis,
+        outlivesTopic,
+        recent,
+        owner,
+        holder);
   }
 
   NamedProducer sealed(KeyRange keys, long last) {
     StepFunction raised = last < next ? ahead : ahead.max(StepFunction.over(keys, last));
     return new NamedProducer(
-        name, incarnation, floor, losses, next, raised, usedByMillis, outlivesTopic, recent, owner);
+        name,
+        incarnation,
+        floor,
+        losses,
+        next,
+        raised,
+        usedByMillis,
+        outlivesTopic,
+        recent,
+        owner,
+        holder);
+  }
+
+  NamedProducer takenBy(int listener, long boot) {
+    long first = next + NameHolder.NUMBERS_PER_TENURE;
+    long takeover = 0;
+    if (holder != null && holder.listener() != listener) {
+      takeover = first;
+    } else if (holder != null && holder.boot() == boot) {
+      takeover = holder.takeover();
+    }
+    var taker = new NameHolder(listener, boot, takeover);
+    return new NamedProducer(
+            name,
+            incarnation,
+            floor,
+            losses,
+            next,
+            ahead,
+            usedByMillis,
+            outlivesTopic,
+            recent,
+            owner,
+            taker)
+        .skippedTo(first);
   }
 
   RecentBatches recentBatches() {
@@ -121,11 +180,22 @@ public record NamedProducer(
         usedByMillis,
         outlivesTopic,
         recentBatches().with(end),
-        owner);
+        owner,
+        holder);
   }
 
   NamedProducer dated(long millis) {
     return new NamedProducer(
-        name, incarnation, floor, losses, next, ahead, millis, outlivesTopic, recent, owner);
+        name,
+        incarnation,
+        floor,
+        losses,
+        next,
+        ahead,
+        millis,
+        outlivesTopic,
+        recent,
+        owner,
+        holder);
   }
 }

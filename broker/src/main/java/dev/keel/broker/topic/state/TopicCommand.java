@@ -80,6 +80,11 @@ public sealed interface TopicCommand {
   record Claim(TopicId topic, TopicRequest.ClaimName request, long incarnation)
       implements TopicCommand {}
 
+  /** The {@code incarnation} is used if the name is new. */
+  @Tag(47)
+  record Take(TopicId topic, TopicRequest.TakeName request, long incarnation)
+      implements TopicCommand {}
+
   @Tag(41)
   record Mark(TopicRequest.MarkStored request) implements TopicCommand {}
 

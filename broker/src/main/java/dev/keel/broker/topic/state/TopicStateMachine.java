@@ -200,6 +200,8 @@ public final class TopicStateMachine {
       case TopicCommand.ReplaceFollower replaceFollower -> replaceFollower(replaceFollower);
       case TopicCommand.Claim claim ->
           find(claim.request().topic(), claim.topic()).then(topic -> producers.claim(topic, claim));
+      case TopicCommand.Take take ->
+          find(take.request().topic(), take.topic()).then(topic -> producers.take(topic, take));
       case TopicCommand.Mark(var mark) -> producers.mark(mark);
       case TopicCommand.Note note ->
           find(note.topic()).then(topic -> topic.producers().note(note.name(), note.end()));
