@@ -152,7 +152,7 @@ two [at 100 brokers](failure-detector.md), 32 s in [the three stories](the-three
 | With every disk full and 1,500 topics failing over, reads timed out for 50 s | fixed | 183: `FullClusterStallTest` |
 | Random runs of a vnode's recovery lacked records | open | Of about 500, two had lost every replica of a segment, one of them silently (171). In four, a fresh minority had acknowledged records (83), and was then given up |
 | A recovery chains a whole topic in one turn of the control loop | **not settled** | By reading, a very long history could stall it for good |
-| Kafka's Java producer can have over five batches unacknowledged after a change of leader | **not settled** | Bug 102's fix notes only five |
+| Kafka's Java producer can have over five batches unacknowledged after a change of leader | fixed | 193: `IdempotentProduceTest` |
 | On a very busy machine, clients waited 2.2 to 8 s at one broker's failure | **not settled** | Bug 78 explains only Kafka's waits at pauses and isolations |
 | `OverloadTest`'s two cases of disks that cannot keep up fail on about one other seed in ten | **not settled** | They store 8 to 13% less since the fix of 116. Before it, one failed on one seed in 16 |
 | Seed 3002715 of `simulate` fails at 4b158c97 | fixed | A fault of the harness. A broker rightly stopped at an injected failure of fsync, in a restart of its own. That now counts as a crash, which only such a failure excuses: `FailedRestartTest` |

@@ -6,7 +6,7 @@ and ten freezes of all brokers for about that timeout, 453 records that the appl
 **Cause:** librdkafka times records out one by one. After the first, it sends the rest of its unacknowledged records under a new epoch and new numbers, whether or not they may be stored. Kafka's Java producer does so after another batch has failed for good.
 
 **Fix:** no answer stops the renumbering, but the listener can recognize it. What is renumbered is always the end of what was sent, at most five batches, and a record keeps its timestamp. So before it stores a batch, the listener
-notes a fingerprint of its last record in the topic's vnode, which keeps five (`RecentBatches`). A new epoch's first batch that contains a noted record fails for good, and none of it is stored.
+notes a fingerprint of its last record in the topic's vnode, which keeps five [for each listener](193-unacknowledged-at-an-old-leader.md) (`RecentBatches`). A new epoch's first batch that contains a noted record fails for good, and none of it is stored.
 It is not dropped and acknowledged, since its other records may be new. The producer reports those records as failed, and goes on. The same ten freezes then left no record stored twice.
 
 This relies on a producer that renumbers putting what is left of one batch into one batch, as it does when it fills each batch from its queue.

@@ -10,4 +10,4 @@
 
 **Test:** `IdempotentProduceTest.anEqualRecordIsNotTakenForARepeatForEver`, and `aRepeatWhoseRefusalsAreLostFailsEachTime`.
 
-**Cost:** such an application still sees twenty failures first. A producer that misses over fifteen refusals, each while another of its records times out, could have a repeat stored.
+**Cost:** such an application still sees twenty failures first, or thirty since [193](193-unacknowledged-at-an-old-leader.md). A producer that misses over fifteen refusals, each while another of its records times out, could have a repeat stored.

@@ -40,13 +40,16 @@ final class BatchDecoder {
   /** A producer timestamps a record once, so that tells a resend from an equal record. */
   private record TimedRecord(NewRecord record, long timestamp) {
     long fingerprint() {
-      HashStream64 hash = Hashing.xxh3_64().hashStream().putLong(timestamp);
+      return addTo(Hashing.xxh3_64().hashStream().putLong(timestamp)).getAsLong();
+    }
+
+    HashStream64 addTo(HashStream64 hash) {
       for (Bytes field : List.of(record.key(), record.value())) {
         hash.putBytes(field.array(), field.offset(), field.length()).putInt(field.length());
       }
       new TreeMap<>(record.headers())
           .forEach((name, value) -> hash.putString(name).putString(value));
-      return hash.getAsLong();
+      return hash.putInt(record.headers().size());
     }
   }
 
@@ -99,10 +102,12 @@ final class BatchDecoder {
     int elementsBefore = elements;
     List<NewRecord> decoded = new ArrayList<>();
     List<Long> fingerprints = new ArrayList<>();
+    HashStream64 contents = Hashing.xxh3_64().hashStream();
     boolean ofAll = DecodedBatch.beginsLaterEpoch(batch.producerEpoch(), batch.baseSequence());
     while (body.hasRemaining()) {
       TimedRecord read = readRecord(body, batch.baseTimestamp());
       decoded.add(read.record());
+      read.addTo(contents);
       if (ofAll || !body.hasRemaining()) {
         fingerprints.add(read.fingerprint());
       }
@@ -119,6 +124,7 @@ final class BatchDecoder {
         batch.baseSequence(),
         decoded,
         fingerprints,
+        contents.getAsLong(),
         uncompressedBytes,
         heapBytes);
   }

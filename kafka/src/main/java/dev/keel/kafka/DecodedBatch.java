@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
  * A Kafka record batch, as Keel's records.
  *
  * @param fingerprints of its last record, or of all if it {@link #beginsLaterEpoch}
+ * @param contents a hash of the records, without their timestamps
  * @param heapBytes about how much heap the records take until they are acknowledged
  */
 record DecodedBatch(
@@ -17,6 +18,7 @@ record DecodedBatch(
     int baseSequence,
     List<NewRecord> records,
     List<Long> fingerprints,
+    long contents,
     int uncompressedBytes,
     long heapBytes) {
   boolean isIdempotent() {

@@ -59,6 +59,10 @@ final class ListenerDirectory {
     this.partitions = new Partitions(List.of(), settings.partitions());
   }
 
+  Node self() {
+    return Node.at(settings.advertised());
+  }
+
   Candidates candidates() {
     // A broker that is cut off takes all the others for down.
     List<Node> fit =
@@ -67,7 +71,7 @@ final class ListenerDirectory {
                 .filter(node -> !node.address().equals(settings.advertised()))
                 .toList()
             : nodes(ListenerDirectory::isFit).toList();
-    return new Candidates(fit.isEmpty() ? List.of(Node.at(settings.advertised())) : fit);
+    return new Candidates(fit.isEmpty() ? List.of(self()) : fit);
   }
 
   /** Where a producer asks for a new leader. */

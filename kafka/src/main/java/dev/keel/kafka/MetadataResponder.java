@@ -60,6 +60,10 @@ final class MetadataResponder {
             done -> response(clientId, topics.stream().map(CompletableFuture::join).toList()));
   }
 
+  int listenerId() {
+    return listeners.self().id();
+  }
+
   int partitionsOf(String topic) {
     return listeners.partitionsOf(topic);
   }

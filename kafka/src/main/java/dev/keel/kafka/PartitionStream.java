@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * epoch, though some may be stored. So each batch's last record is noted in the vnode before any is
  * sent. What a producer renumbers is the end of what it had sent, so a new epoch's first batch has
  * a noted record if it repeats any. It then fails for good. To keep that rare, a batch is begun
- * only if it is likely to succeed.
+ * only if it is likely to succeed. The note also keeps its numbers from any other batch.
  */
 final class PartitionStream {
   /** {@code begun} completes, and never fails, once the batch has been sent or refused. */
@@ -75,6 +75,7 @@ final class PartitionStream {
   }
 
   private final ConnectionContext context;
+  private final int listener;
   private final String topic;
   private final String name;
   private final @Nullable String owner;
@@ -87,8 +88,10 @@ final class PartitionStream {
   /** The number after the last batch that came, whatever became of that. */
   private long nextArrival;
 
-  PartitionStream(ConnectionContext context, String topic, String name, @Nullable String owner) {
+  PartitionStream(
+      ConnectionContext context, int listener, String topic, String name, @Nullable String owner) {
     this.context = context;
+    this.listener = listener;
     this.topic = topic;
     this.name = name;
     this.owner = owner;
@@ -173,14 +176,20 @@ final class PartitionStream {
     return current;
   }
 
-  private static CompletableFuture<?> note(
+  private CompletableFuture<?> note(
       Run current, DecodedBatch batch, CompletableFuture<?> writable) {
     if (current.admitted == null) {
       current.admitted = writable.thenCompose(ready -> admit(current.notes, batch));
     }
     return CompletableFuture.allOf(current.admitted, writable)
         .thenCompose(
-            ready -> current.notes.note(batch.lastNumber(), batch.fingerprints().getLast()));
+            ready ->
+                current.notes.note(
+                    batch.firstNumber(),
+                    batch.lastNumber(),
+                    batch.fingerprints().getLast(),
+                    batch.contents(),
+                    listener));
   }
 
   private static CompletableFuture<Void> admit(BatchNotes notes, DecodedBatch first) {

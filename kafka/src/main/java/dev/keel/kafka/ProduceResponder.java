@@ -203,7 +203,12 @@ final class ProduceResponder {
             .computeIfAbsent(
                 id,
                 unused ->
-                    new PartitionStream(context, id.topic(), id.producerName(), caller.owner()))
+                    new PartitionStream(
+                        context,
+                        metadata.listenerId(),
+                        id.topic(),
+                        id.producerName(),
+                        caller.owner()))
             .store(batch, lastBegun);
     lastBegun = progress.begun();
     return progress.acknowledged();

@@ -201,6 +201,57 @@ class IdempotentProduceTest {
     assertThat(stored()).containsExactlyInAnyOrder("a", "b", "c", "d", "d");
   }
 
+  /**
+   * The Java producer goes on at new leaders while the old one's answers are lost. It then
+   * renumbers what is unacknowledged, since a later batch has failed.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void soDoThoseThatAnEarlierLeaderStored(int laterLeaders) {
+    cluster.createTopic(TOPIC);
+    for (int leader = 0; leader <= laterLeaders; leader++) {
+      ProduceResponder connection = connect(new Address("broker-" + leader, 9092));
+      for (int sequence = 5 * leader; sequence < 5 * leader + 5; sequence++) {
+        assertThat(answer(connection, 0, sequence, "k" + sequence)).isEqualTo(Errors.NONE);
+      }
+    }
+    ProduceResponder last = connect(new Address("broker-" + laterLeaders, 9092));
+    assertThat(answer(last, 0, 0, "k0")).as("a resend").isEqualTo(Errors.NONE);
+
+    for (int i = 0; i < 5; i++) {
+      assertThat(cluster.await(sendTimestamped(last, 1 + i, 0, i, "k" + i)))
+          .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    }
+    assertThat(stored()).doesNotHaveDuplicates();
+  }
+
+  /** KafkaJS takes back the numbers of a request that has failed, and gives them to the next. */
+  @ParameterizedTest
+  @ValueSource(strings = {"x", "x y", "x y z"})
+  void otherRecordsUnderUsedNumbersAreNotAcknowledged(String others) {
+    cluster.createTopic(TOPIC);
+    cluster.await(sendTimestamped(connect(), 0, 0, 10, "a", "b"));
+    String[] keys = others.split(" ");
+    ProduceResponder connection = connect();
+
+    assertThat(answer(connection, 0, 0, keys).exception()).isInstanceOf(RetriableException.class);
+    assertThat(answer(connect(), 0, 1, keys)).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    assertThat(cluster.await(sendTimestamped(connection, 0, 0, 20, "a", "b")))
+        .as("the resend, with new timestamps")
+        .isEqualTo(Errors.NONE);
+    assertThat(answer(connection, 0, 2, keys)).isEqualTo(Errors.NONE);
+    assertThat(stored()).containsExactlyInAnyOrder(("a b " + others).split(" "));
+  }
+
+  @Test
+  void norUnderNumbersThatAreTooOldToCompare() {
+    cluster.createTopic(TOPIC);
+    ProduceResponder connection = connect();
+    IntStream.range(0, 6).forEach(sequence -> answer(connection, 0, sequence, "a"));
+
+    assertThat(answer(connect(), 0, 0, "b")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+  }
+
   /** The application sets its own timestamps, and sends again each record that has failed. */
   @Test
   void anEqualRecordIsNotTakenForARepeatForEver() {
@@ -284,7 +335,11 @@ class IdempotentProduceTest {
   }
 
   private ProduceResponder connect() {
-    var settings = new KafkaListenerSettings(LISTENER, LISTENER, List.of(LISTENER), Map.of());
+    return connect(LISTENER);
+  }
+
+  private ProduceResponder connect(Address listener) {
+    var settings = new KafkaListenerSettings(listener, listener, List.of(LISTENER), Map.of());
     return new ProduceResponder(
         new ConnectionContext(
             cluster.client(), Runnable::run, () -> cluster.world().now().toNanos()),
@@ -293,7 +348,7 @@ class IdempotentProduceTest {
             new ListenerDirectory(settings, Optional::empty, () -> false),
             cluster.client().admin()),
         new MemoryBudget(1 << 20),
-        new PlainStreams(LISTENER, 1));
+        new PlainStreams(listener, 1));
   }
 
   private Errors answer(ProduceResponder connection, int epoch, int sequence, String... keys) {

@@ -38,8 +38,8 @@ final class Ownership {
           case Join join -> join.by(owner);
           case MarkStored(var topic, var name, var claim, long below, var evidence) ->
               new MarkStored(topic, name.ownedBy(owner), claim, below, evidence);
-          case NoteBatch(var topic, var name, var end) ->
-              new NoteBatch(topic, name.ownedBy(owner), end);
+          case NoteBatch(var topic, var name, var batch) ->
+              new NoteBatch(topic, name.ownedBy(owner), batch);
           case TakeName take ->
               new TakeName(
                   take.topic(), take.name().ownedBy(owner), take.listener(), take.boot(), owner);

@@ -127,7 +127,8 @@ final class RequestFuzzer implements Fuzzer {
       Producer named = honest.keel().producer(ProducerOptions.DEFAULT.named("feed", 1));
       cluster.await(named.send(FuzzedCluster.TOPIC, "a", "value"));
       ProducerId name = ProducerId.named("feed");
-      values.learn(new TopicRequest.NoteBatch(topic.name(), name, new RecentBatches.End(2, 0)));
+      values.learn(
+          new TopicRequest.NoteBatch(topic.name(), name, new RecentBatches.Noted(2, 2, 0, 0, 1)));
       values.learn(
           new TopicRequest.FindResent(
               topic.name(), topic.id(), Map.of(name, 1L), StepFunction.ZERO, Long.MAX_VALUE));

@@ -1,34 +1,79 @@
 package dev.keel.protocol.segment;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last batches that a Kafka producer has begun to store, which are all that it can be unsure
- * of. By these a listener recognizes their records under new numbers.
+ * of. By these a listener recognizes their records under new numbers, and other records under
+ * theirs.
+ *
+ * <p>Kafka's protocol lets a producer have five unacknowledged batches on a connection. But the
+ * Java producer goes on at a new leader while it waits for the old, so each listener has its own
+ * five. So have the batches that were resent to another, since those are older than its own.
+ *
+ * @param batches the highest numbers first
  */
-public record RecentBatches(List<End> ends) {
-  /** A batch's last record. */
-  public record End(long number, long fingerprint) {}
+public record RecentBatches(List<Noted> batches) {
+  /**
+   * One batch.
+   *
+   * @param fingerprint of its last record, with the timestamp
+   * @param contents a hash of all its records, without the timestamps, which KafkaJS renews
+   * @param listener the node id of the listener that got it
+   */
+  public record Noted(long first, long last, long fingerprint, long contents, int listener) {
+    public boolean isSameAs(Noted other) {
+      return first == other.first && last == other.last && contents == other.contents;
+    }
+
+    private Noted resent() {
+      return new Noted(first, last, fingerprint, contents, SEVERAL_LISTENERS);
+    }
+  }
 
   public static final RecentBatches NONE = new RecentBatches(List.of());
 
-  /** Kafka's protocol lets an idempotent producer have so many unacknowledged. */
-  private static final int KEPT = 5;
+  private static final int PER_LISTENER = 5;
+  private static final int MAX_LISTENERS = 3;
+  private static final int SEVERAL_LISTENERS = -1;
 
-  public RecentBatches with(End added) {
-    return new RecentBatches(
-        Stream.concat(ends.stream().filter(end -> end.number() != added.number()), Stream.of(added))
-            .sorted(Comparator.comparingLong(End::number).reversed())
-            .limit(KEPT)
-            .toList());
+  /** Any other batch that shares numbers with {@code added} must have been refused. */
+  public RecentBatches with(Noted added) {
+    Noted earlier = sharingNumbersWith(added);
+    Noted noted =
+        earlier == null || earlier.listener() == added.listener() ? added : added.resent();
+    Map<Integer, Integer> counts = new HashMap<>(Map.of(SEVERAL_LISTENERS, 0));
+    List<Noted> kept = new ArrayList<>();
+    Stream.concat(batches.stream().filter(batch -> !batch.equals(earlier)), Stream.of(noted))
+        .sorted(Comparator.comparingLong(Noted::last).reversed())
+        .forEachOrdered(
+            batch -> {
+              if ((counts.containsKey(batch.listener()) || counts.size() <= MAX_LISTENERS)
+                  && counts.merge(batch.listener(), 1, Integer::sum) <= PER_LISTENER) {
+                kept.add(batch);
+              }
+            });
+    return new RecentBatches(List.copyOf(kept));
+  }
+
+  /** The earliest, if there are several. */
+  public @Nullable Noted sharingNumbersWith(Noted other) {
+    return batches.reversed().stream()
+        .filter(batch -> batch.first() <= other.last() && other.first() <= batch.last())
+        .findFirst()
+        .orElse(null);
   }
 
   /** Whether one of these records has already ended a batch, under a number below {@code first}. */
   public boolean endsWithAnyOf(Collection<Long> fingerprints, long first) {
-    return ends.stream()
-        .anyMatch(end -> end.number() < first && fingerprints.contains(end.fingerprint()));
+    return batches.stream()
+        .anyMatch(batch -> batch.last() < first && fingerprints.contains(batch.fingerprint()));
   }
 }

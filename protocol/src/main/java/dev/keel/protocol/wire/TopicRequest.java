@@ -212,11 +212,12 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   }
 
   /**
-   * A Kafka listener is about to store a batch with this {@code end}, or only asks. It fails with
-   * {@code CONFLICT} below the name's floor, and with {@code BAD_REQUEST} if the name is not known.
+   * A Kafka listener is about to store this batch, or only asks. It fails with {@code CONFLICT}
+   * below the name's floor, and with {@code BAD_REQUEST} if the name is not known. It fails too if
+   * other records may have had these numbers.
    */
   @Tag(263)
-  record NoteBatch(TopicName topic, ProducerId name, RecentBatches.@Nullable End end)
+  record NoteBatch(TopicName topic, ProducerId name, RecentBatches.@Nullable Noted batch)
       implements TopicRequest<RecentBatches> {}
 
   /**

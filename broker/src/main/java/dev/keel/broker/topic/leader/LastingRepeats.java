@@ -9,11 +9,14 @@ import java.util.SequencedMap;
 /**
  * Notices a Kafka producer that is refused in epoch after epoch, since its application sends
  * records that equal a noted one, timestamp and all. Each refusal that a producer hears ends one of
- * the five batches that it could repeat. A new leader counts afresh.
+ * the batches that it could repeat. A new leader counts afresh.
  */
 final class LastingRepeats {
-  /** Five, and room for refusals that are lost while yet another record times out. */
-  private static final int MAX_EPOCHS = 20;
+  /**
+   * Five for each of three listeners, and room for refusals that are lost while yet another record
+   * times out.
+   */
+  private static final int MAX_EPOCHS = 30;
 
   private static final int MAX_PRODUCERS = 10_000;
 
@@ -27,7 +30,7 @@ final class LastingRepeats {
   /** The producer has begun an epoch. Whether its recent batches are now too old to be repeated. */
   boolean haveLasted(TopicName topic, NamedProducer named) {
     var producer = new Producer(topic, named.name());
-    long lastNoted = named.recent() == null ? 0 : named.recent().ends().getFirst().number();
+    long lastNoted = named.recent() == null ? 0 : named.recent().batches().getFirst().last();
     Streak earlier = streaks.remove(producer);
     int epochs =
         earlier == null || earlier.lastNoted() != lastNoted

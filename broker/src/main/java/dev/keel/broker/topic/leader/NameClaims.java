@@ -121,12 +121,12 @@ final class NameClaims {
   void note(Topic topic, NoteBatch request, Callback<RecentBatches> done) {
     Runnable answer = () -> done.complete(topic.producers().recentBatchesOf(request.name()));
     NamedProducer named = topic.producers().named(request.name());
-    if (request.end() == null && named != null && repeats.haveLasted(request.topic(), named)) {
+    if (request.batch() == null && named != null && repeats.haveLasted(request.topic(), named)) {
       done.ok(RecentBatches.NONE);
-    } else if (request.end() == null) {
+    } else if (request.batch() == null) {
       answer.run();
     } else {
-      var command = new TopicCommand.Note(request.topic(), request.name(), request.end());
+      var command = new TopicCommand.Note(request.topic(), request.name(), request.batch());
       context.leadership().propose(command, done.delegateFailure(applied -> answer.run()));
     }
   }

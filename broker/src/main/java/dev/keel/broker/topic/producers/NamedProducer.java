@@ -169,7 +169,7 @@ public record NamedProducer(
     return recent == null ? RecentBatches.NONE : recent;
   }
 
-  NamedProducer noting(RecentBatches.End end) {
+  NamedProducer noting(RecentBatches.Noted batch) {
     return new NamedProducer(
         name,
         incarnation,
@@ -179,7 +179,7 @@ public record NamedProducer(
         ahead,
         usedByMillis,
         outlivesTopic,
-        recentBatches().with(end),
+        recentBatches().with(batch),
         owner,
         holder);
   }

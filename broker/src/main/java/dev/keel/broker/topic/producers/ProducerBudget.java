@@ -8,8 +8,9 @@ import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
 
 /**
- * Bounds the producer tables of one vnode to about 28 MiB of heap, or 45 if all are Kafka's. It
- * depends only on replicated state, so every replica enforces it alike as it applies an entry.
+ * Bounds the producer tables of one vnode to about 28 MiB of heap, or 55 if all are Kafka's, and
+ * 120 if each of those has also used three listeners. It depends only on replicated state, so every
+ * replica enforces it alike as it applies an entry.
  */
 public final class ProducerBudget {
   /**
@@ -18,8 +19,8 @@ public final class ProducerBudget {
   private static final long PER_RANGE = 50_000;
 
   /**
-   * A name takes about 200 bytes, or twice that with its batches. One topic cannot take the room of
-   * all the others.
+   * A name takes about 200 bytes, and each of its batches 50. One topic cannot take the room of all
+   * the others.
    */
   private static final long NAMES_PER_TOPIC = 80_000;
 

@@ -56,6 +56,17 @@ public final class ProducerTable {
           ErrorCode.BAD_REQUEST,
           "The producer's earlier records are not all stored: send them first.");
 
+  /** KafkaJS numbers each attempt afresh, so its retry succeeds once that other batch has. */
+  private static final Failure NUMBERS_TAKEN =
+      Failure.refused(
+          ErrorCode.BAD_REQUEST,
+          "The producer has sent another batch under these numbers: send that one again first.");
+
+  private static final Failure NUMBERS_USED =
+      Failure.unknown(
+          ErrorCode.CONFLICT,
+          "The producer has used these numbers before, and not for this batch among its last five.");
+
   private static final Failure UNCLAIMED =
       Failure.refused(ErrorCode.BAD_REQUEST, "No Kafka producer has claimed that name.");
 
@@ -144,14 +155,20 @@ public final class ProducerTable {
   }
 
   /** A new epoch raises the floor before it reads the notes, so it misses no batch of the last. */
-  public Result<Done> note(ProducerId name, RecentBatches.End end) {
+  public Result<Done> note(ProducerId name, RecentBatches.Noted batch) {
     NamedProducer known = names.get(name);
     if (known == null || !known.outlivesTopic()) {
       return Result.failed(UNCLAIMED);
-    } else if (end.number() < known.floor()) {
+    } else if (batch.last() < known.floor()) {
       return Result.failed(NameClaim.NUMBER_PASSED);
     }
-    use(known.noting(end));
+    // The writers compare only numbers, and would call other records duplicates.
+    RecentBatches.Noted earlier = known.recentBatches().sharingNumbersWith(batch);
+    if (earlier == null ? batch.first() < known.next() : !earlier.isSameAs(batch)) {
+      return Result.failed(
+          earlier != null && earlier.first() == batch.first() ? NUMBERS_TAKEN : NUMBERS_USED);
+    }
+    use(known.noting(batch));
     return Result.ok(Done.DONE);
   }
 

@@ -89,7 +89,8 @@ public sealed interface TopicCommand {
   record Mark(TopicRequest.MarkStored request) implements TopicCommand {}
 
   @Tag(43)
-  record Note(TopicName topic, ProducerId name, RecentBatches.End end) implements TopicCommand {}
+  record Note(TopicName topic, ProducerId name, RecentBatches.Noted batch)
+      implements TopicCommand {}
 
   /** Dates the topics' producers by a reading of the majority's clocks, and expires idle ones. */
   @Tag(42)

@@ -204,7 +204,7 @@ public final class TopicStateMachine {
           find(take.request().topic(), take.topic()).then(topic -> producers.take(topic, take));
       case TopicCommand.Mark(var mark) -> producers.mark(mark);
       case TopicCommand.Note note ->
-          find(note.topic()).then(topic -> topic.producers().note(note.name(), note.end()));
+          find(note.topic()).then(topic -> topic.producers().note(note.name(), note.batch()));
       case TopicCommand.AgeProducers(var now, long uptime) -> {
         clock = clock.polled(now, uptime);
         yield producers.age(clock.withoutJumps(now, uptime));

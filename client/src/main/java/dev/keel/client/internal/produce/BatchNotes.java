@@ -44,8 +44,12 @@ public final class BatchNotes {
         .thenApply(recent -> recent.endsWithAnyOf(fingerprints, onWire(options.firstSequence())));
   }
 
-  public CompletableFuture<?> note(long lastNumber, long fingerprint) {
-    return call(new NoteBatch(topic, name, new RecentBatches.End(onWire(lastNumber), fingerprint)));
+  /** It fails if other records may have had these numbers. */
+  public CompletableFuture<?> note(
+      long first, long last, long fingerprint, long contents, int listener) {
+    var batch =
+        new RecentBatches.Noted(onWire(first), onWire(last), fingerprint, contents, listener);
+    return call(new NoteBatch(topic, name, batch));
   }
 
   private <R> CompletableFuture<R> call(TopicRequest<R> request) {
