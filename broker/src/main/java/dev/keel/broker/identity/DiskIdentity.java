@@ -36,7 +36,7 @@ public record DiskIdentity(
     @Nullable Era promised,
     List<MemberState> initializers) {
   static final SingleRecordFile<DiskIdentity> FILE =
-      new SingleRecordFile<>("identity", 3, Codec.of(DiskIdentity.class));
+      new SingleRecordFile<>("identity", 4, Codec.of(DiskIdentity.class));
 
   private static final int ANNOUNCED_BOOTS = 4;
 
