@@ -8,7 +8,7 @@ A row that is **not settled** has no verdict yet, and so no bug's number or mark
 | Row | What | Verdict | Bugs, tests or argument |
 |---|---|---|---|
 | 1 | A disk loses its last flushed writes, or its journal's end and watermark | fixed | 1: `PowerCutAndDamageTest`, `JournalTailAndWatermarkTest` |
-| 2 | A vnode or the root that loses two replicas is never rebuilt | fixed | 43 (`LostVnodeTest`, `StaleSurvivorTest`, `RecoveryLossesTest`, `LostDisksIT.lostVnodes`), also with all three lost; the root is 130. 171, 172 and 181 are open |
+| 2 | A vnode or the root that loses two replicas is never rebuilt | fixed | 43 (`LostVnodeTest`, `StaleSurvivorTest`, `RecoveryLossesTest`, `LostDisksIT.lostVnodes`), also with all three lost; the root is 130. 172 is fixed. 171 and 181 are open |
 | 3 | A restored disk serves before it is caught | open | 109. Fixed for copied files (`CopiedDirectoryTest`), and no id is used twice (98, 110). Open for a snapshot of the volume (`LateRollbackTest`), and for Raft entries of the last second (`RolledBackRaftEntryTest`) |
 | 4 | Such a tail is dropped unreported | fixed | 116, 12, 13, 20: `OrphanedTailTest`, `LateOrphanedTailTest`, `YoungOrphanedTailTest`. Removing a dead holder is the operator's word, and its tail is listed if it returns |
 | 5 | A sealed segment with no whole copy stops its keys' readers | fixed | 44: `revive` cuts it and records a gap (`LostSegments`); `SimulationTest` demands `majority_losses` of sealed segments |
@@ -18,7 +18,7 @@ A row that is **not settled** has no verdict yet, and so no bug's number or mark
 | 9 | In a large cluster, a paused broker of a minority takes records after 5 s | fixed | 75, 76 and 128 |
 | 10 | For its first seconds a minority with two replicas takes produces and commits | open, fixed in part | 83, `FreshMinorityTest`. Up to nine brokers a minority now refuses from the first instant (`QuorumGate`). With more, each request would have to hear from half of the roster; that was not built |
 | 11 | A drained broker's removal waits for an operator | fixed | 20: `ClearedTailTest`, `DismissedTailTest` |
-| 12 | An unacknowledged tail is listed, and the remedy stores it twice | open | 21 is fixed, and 114 mostly: `OrphanedTailTest`. 114 is open for a named successor that resends after the command, or in a batch with gaps: `SuccessorsResendTest` |
+| 12 | An unacknowledged tail is listed, and the remedy stores it twice | fixed | 21 and 114: `OrphanedTailTest`, `SuccessorsResendTest` |
 | 13 | `CURSOR_EXPIRED` for a cursor that missed nothing | open | 29 and 30 are fixed. 150 is open, if all copies of the segment were gone: `CursorExpiryTest` |
 | 14 | Two wrong clocks delete early; a stray clock mistimes records | fixed | Deletion: 149, `WrongClockTest`. Timestamps under a stray monotonic clock were not examined, and are still an exception in the guarantees |
 | 15 | A raw commit from the future | fixed | 104: `CommittedCursorLimitsTest`, `SignedEndTest`, `HugeCursorTest` |

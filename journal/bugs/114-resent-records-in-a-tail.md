@@ -4,16 +4,16 @@
 
 **Cause:** A copy does not say which of its records were acknowledged. It needs a revival or a restored disk, since no other tail is listed.
 
-**Fix, for a producer's own resends and most by a successor:** `republish` searches the later segments for the tail's producers (`ResentRecordSearch`). A batch keeps only its last number, but that bounds the number of each of its records. A record is left out only if
+**Fix:** `republish` searches the later segments for the tail's producers (`ResentRecordSearch`). An unnamed producer's batch keeps only its last number, but that bounds the number of each of its records. A record is left out only if
 its bound proves it a resend and its contents are equal too, so none is lost on a guess. A producer now keeps the ends of its batches when it resends, which makes the bound decide for each of its own resends.
 
 The search covers an hour from the range's first later record, and 26 hours if the tail has a named producer, whose successor may come a day later.
 
-**Open:** for some resends by a named producer's successor. Fixes seem possible, and were not built:
+A successor may batch its resend with new records, so a named batch stores each record's number (`NamedOrigin`). It may also resend after the search. So the command first raises the floor of each name in the tail, and seals
+the active segments of its keys (`ResendFencing`). Such a resend is then told *unknown*. It cannot be called a duplicate, since the command may yet fail.
 
-- **After the command**, or after those 26 hours. The republished record bears the command's name, so the topic takes the resend for new. The command could first raise the floor of each name in the tail, and the resend would then end as unknown.
-- **In one batch with new records, while it also writes other ranges.** The bound is then too high. The stored batch is the same as if the successor had skipped that number and sent an equal record under the next, and leaving that one out would lose it. To tell them apart a batch must store each record's number, which changes the record format.
+**Test:** `OrphanedTailTest.aRecordThatItsProducerResentIsNotAmongThem` and `anEqualRecordThatWasAcknowledgedIsStillAmongThem`. `SuccessorsResendTest`.
 
-**Test:** `OrphanedTailTest.aRecordThatItsProducerResentIsNotAmongThem` and `anEqualRecordThatWasAcknowledgedIsStillAmongThem`. `SuccessorsResendTest`, two of whose runs are expected to fail.
-
-**Cost:** `republish` has the vnode's leader read up to an hour of the range, or 26 for a named producer. A producer's id now shows whether it is named, so the hashed ids of an older build do not match. A resend is not merged into larger batches. Protocol: `FindResent`.
+**Cost:** `republish` has the vnode's leader read up to an hour of the range, or 26 for a named producer, for which it also needs `admin` on the topic. The floor covers the name's earlier numbers in every range, so a late successor must go on from the number after the tail's last.
+A named batch whose numbers have gaps takes about a byte more for each record. A resend is not merged into larger batches. Protocol: `FindResent`, `FenceResends`.
+A producer's id now shows whether it is named, so the hashed ids of an older build do not match, and a name's resend would be stored again. At first such data was not refused; the identity file's version has since risen.

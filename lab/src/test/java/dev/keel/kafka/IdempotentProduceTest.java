@@ -13,6 +13,7 @@ import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.disks.Backup;
+import dev.keel.lab.cluster.scenario.recovery.DoomedVnode;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.keys.KeyRange;
@@ -46,7 +47,7 @@ class IdempotentProduceTest {
   private static final String TOPIC = "arrivals";
   private static final Address LISTENER = new Address("broker-0", 9092);
 
-  private final SimCluster cluster = new SimCluster(1, 5, StorageSettings.DEFAULT);
+  private SimCluster cluster = new SimCluster(1, 5, StorageSettings.DEFAULT);
   private final List<KafkaExchange> exchanges = new ArrayList<>();
 
   @Test
@@ -223,6 +224,31 @@ class IdempotentProduceTest {
           .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
     }
     assertThat(stored()).doesNotHaveDuplicates();
+  }
+
+  /** The survivor lacks the notes of two stored batches, whose answers were lost. */
+  @ParameterizedTest(name = "it knows the name: {0}")
+  @ValueSource(booleans = {false, true})
+  void andThoseFromBeforeARecoveryOfTheVnode(boolean known) {
+    var vnode = new DoomedVnode(1);
+    cluster = vnode.cluster;
+    cluster.createTopic(TOPIC);
+    if (!known) {
+      vnode.leaveSurvivorBehind();
+    }
+    assertThat(answer(connect(), 0, 0, "a")).isEqualTo(Errors.NONE);
+    vnode.leaveSurvivorBehind();
+    assertThat(answer(connect(), 0, 1, "b")).isEqualTo(Errors.NONE);
+    assertThat(answer(connect(), 0, 2, "c")).isEqualTo(Errors.NONE);
+    vnode.loseMajority();
+    vnode.recover();
+
+    assertThat(answer(connect(), 0, 1, "b")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    assertThat(cluster.await(sendTimestamped(connect(), 1, 0, 2, "c")))
+        .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    assertThat(IntStream.rangeClosed(2, 6).mapToObj(epoch -> answer(connect(), epoch, 0, "d")))
+        .endsWith(Errors.NONE);
+    assertThat(stored()).containsExactly("a", "b", "c", "d");
   }
 
   /** KafkaJS takes back the numbers of a request that has failed, and gives them to the next. */

@@ -127,6 +127,7 @@ final class RequiredRights {
       case TopicRequest.Split split -> administer(topic, "split a range of");
       case TopicRequest.Merge merge -> administer(topic, "merge two ranges of");
       case TopicRequest.Revive revive -> administer(topic, "revive");
+      case TopicRequest.FenceResends fence -> administer(topic, "republish an orphaned tail of");
       case TopicRequest.DiscardOrphans discard -> administer(topic, "discard an orphaned tail of");
       case BetweenBrokers internal -> BROKERS_ONLY;
     };

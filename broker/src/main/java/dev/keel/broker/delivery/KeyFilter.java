@@ -66,7 +66,11 @@ final class KeyFilter {
 
   private static RecordRun whole(Batch batch) {
     return new RecordRun(
-        batch.position(), batch.count(), batch.timestampMillis(), batch.records(), batch.flags());
+        batch.position(),
+        batch.count(),
+        batch.timestampMillis(),
+        batch.encodedRecords(),
+        batch.encoding());
   }
 
   private boolean wants(long keyHash, long position) {

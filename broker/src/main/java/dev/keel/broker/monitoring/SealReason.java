@@ -13,6 +13,7 @@ public enum SealReason {
   SPLIT(Level.INFO, "its range is split"),
   MERGE(Level.INFO, "its range is merged with its buddy"),
   DELETION(Level.INFO, "its topic is deleted"),
+  REPUBLISH(Level.INFO, "orphaned records of its keys are to be published again"),
   WRITER_ASKED(Level.DEBUG, "its writer asked, as it does when a segment is large or old"),
   BALANCE(Level.DEBUG, "its writer has more load, or more idle segments, than other brokers"),
   RETENTION(Level.DEBUG, "it is idle, and its records must be able to expire");

@@ -81,7 +81,7 @@ public final class TrafficMetrics {
 
   public void produced(Batch batch) {
     producedRecords.inc(batch.count());
-    producedBytes.inc(batch.records().length());
+    producedBytes.inc(batch.encodedRecords().length());
   }
 
   public void delivered(List<RecordRun> runs) {

@@ -140,7 +140,7 @@ final class SegmentWriter implements SegmentTail {
             newRecords -> {
               var appended = new Produce.Appended(end, newRecords.duplicates());
               if (newRecords.count() > 0) {
-                append(newRecords, nowMillis);
+                append(request, newRecords, nowMillis);
               }
               // A duplicate waits too, so that it is acknowledged only once its original is.
               awaitCommit(
@@ -305,10 +305,10 @@ final class SegmentWriter implements SegmentTail {
     }
   }
 
-  private void append(ProducerDeduplicator.NewRecords newRecords, long nowMillis) {
+  private void append(Produce request, ProducerDeduplicator.NewRecords newRecords, long nowMillis) {
     lastTimestampMillis = Math.max(lastTimestampMillis, nowMillis);
     firstTimestampMillis = end == segment.start() ? lastTimestampMillis : firstTimestampMillis;
-    Batch batch =
+    Batch plain =
         new Batch(
             end,
             newRecords.count(),
@@ -317,6 +317,8 @@ final class SegmentWriter implements SegmentTail {
             newRecords.lastSequence(),
             newRecords.records(),
             newRecords.flags());
+    Batch batch =
+        request.claim() == null ? plain : plain.named(request.producer(), request.sequences());
     end = batch.end();
     Invariant.check(
         end <= segment.positionLimit(), "a segment is rolled before its position limit");

@@ -15,6 +15,12 @@ public final class BatchFlags {
   /** The records are compressed with {@link Zstandard}. */
   public static final int ZSTD = 1;
 
+  /**
+   * A named producer's name and numbers follow the records. Only a writer sets it, and no delivery
+   * has it, so the methods here do not know it.
+   */
+  public static final int NAMED = 2;
+
   /** A smaller batch gains too little by itself. It is compressed with others, in a sorted file. */
   static final int MIN_COMPRESSED_BYTES = 2 << 10;
 

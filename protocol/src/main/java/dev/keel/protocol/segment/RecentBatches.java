@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * five. So have the batches that were resent to another, since those are older than its own.
  *
  * @param batches the highest numbers first
+ * @param incomplete whether later ones may have been lost with the vnode, and none is noted since
  */
-public record RecentBatches(List<Noted> batches) {
+public record RecentBatches(List<Noted> batches, boolean incomplete) {
   /**
    * One batch.
    *
@@ -38,7 +39,7 @@ public record RecentBatches(List<Noted> batches) {
     }
   }
 
-  public static final RecentBatches NONE = new RecentBatches(List.of());
+  public static final RecentBatches NONE = new RecentBatches(List.of(), false);
 
   private static final int PER_LISTENER = 5;
   private static final int MAX_LISTENERS = 3;
@@ -60,7 +61,7 @@ public record RecentBatches(List<Noted> batches) {
                 kept.add(batch);
               }
             });
-    return new RecentBatches(List.copyOf(kept));
+    return new RecentBatches(List.copyOf(kept), false);
   }
 
   /** The earliest, if there are several. */
@@ -71,9 +72,10 @@ public record RecentBatches(List<Noted> batches) {
         .orElse(null);
   }
 
-  /** Whether one of these records has already ended a batch, under a number below {@code first}. */
+  /** Whether one of these records may have ended a batch, under a number below {@code first}. */
   public boolean endsWithAnyOf(Collection<Long> fingerprints, long first) {
-    return batches.stream()
-        .anyMatch(batch -> batch.last() < first && fingerprints.contains(batch.fingerprint()));
+    return incomplete
+        || batches.stream()
+            .anyMatch(batch -> batch.last() < first && fingerprints.contains(batch.fingerprint()));
   }
 }

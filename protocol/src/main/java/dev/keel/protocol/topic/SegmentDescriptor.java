@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param layoutVersion tells which is the later of two topics of one name
  * @param predecessors for each of its keys that has had any, the last segment with records. Their
  *     keys may overlap, and then the higher number counts
+ * @param hasNames whether the topic knew any producer by name. If not, a recovery need not search
+ *     the predecessors for any
  */
 public record SegmentDescriptor(
     TopicName topic,
@@ -22,7 +24,8 @@ public record SegmentDescriptor(
     long settingsVersion,
     long layoutVersion,
     Segment segment,
-    List<Predecessor> predecessors) {
+    List<Predecessor> predecessors,
+    boolean hasNames) {
   private static final Codec<SegmentDescriptor> CODEC = Codec.of(SegmentDescriptor.class);
 
   /** Null if nothing was stored. */

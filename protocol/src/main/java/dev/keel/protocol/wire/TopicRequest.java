@@ -9,6 +9,7 @@ import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.LastNamedBatch;
 import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.NameHolder;
 import dev.keel.protocol.segment.Placement;
@@ -274,7 +275,7 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
    * Reads on through a topic, for the batches of some producers that may hold records of an
    * orphaned tail again.
    *
-   * @param lastSequences the number of each producer's last record in the tail
+   * @param lastSequences the number of each {@link Batch#sender}'s last record in the tail
    * @param untilMillis the search of a range ends at a later timestamp
    */
   @Tag(290)
@@ -292,6 +293,21 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
      * @param timestampMillis that of the first batch that was read, or {@link Long#MAX_VALUE}
      */
     public record Page(List<Batch> batches, StepFunction next, long timestampMillis) {}
+  }
+
+  /**
+   * From its answer on, no named producer's resend of a record of this tail is stored.
+   *
+   * @param batches the last of each name in the tail
+   */
+  @Tag(291)
+  record FenceResends(
+      OrphanedTail tail, List<LastNamedBatch> batches, long firstHashOfKeys, long lastHashOfKeys)
+      implements TopicRequest<Done> {
+    @Override
+    public TopicName topic() {
+      return tail.topic();
+    }
   }
 
   /** Succeeds too if the tail is gone already. */

@@ -2,6 +2,7 @@ package dev.keel.broker.topic.leader;
 
 import dev.keel.broker.topic.producers.NamedProducer;
 import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.RecentBatches;
 import dev.keel.protocol.topic.TopicName;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -18,6 +19,9 @@ final class LastingRepeats {
    */
   private static final int MAX_EPOCHS = 30;
 
+  /** Without the notes every batch is refused, so this has no such room. */
+  private static final int MAX_EPOCHS_WITHOUT_NOTES = 5;
+
   private static final int MAX_PRODUCERS = 10_000;
 
   private record Producer(TopicName topic, ProducerId name) {}
@@ -30,7 +34,8 @@ final class LastingRepeats {
   /** The producer has begun an epoch. Whether its recent batches are now too old to be repeated. */
   boolean haveLasted(TopicName topic, NamedProducer named) {
     var producer = new Producer(topic, named.name());
-    long lastNoted = named.recent() == null ? 0 : named.recent().batches().getFirst().last();
+    RecentBatches recent = named.recentBatches();
+    long lastNoted = recent.batches().isEmpty() ? 0 : recent.batches().getFirst().last();
     Streak earlier = streaks.remove(producer);
     int epochs =
         earlier == null || earlier.lastNoted() != lastNoted
@@ -40,6 +45,6 @@ final class LastingRepeats {
       streaks.pollFirstEntry();
     }
     streaks.put(producer, new Streak(lastNoted, named.floor(), epochs));
-    return epochs > MAX_EPOCHS;
+    return epochs > (recent.incomplete() ? MAX_EPOCHS_WITHOUT_NOTES : MAX_EPOCHS);
   }
 }

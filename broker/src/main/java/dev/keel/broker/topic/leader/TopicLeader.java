@@ -296,6 +296,8 @@ public final class TopicLeader {
               find.topic(),
               done,
               topic -> positionResolver.findResent(topic, find, find.replyTo(done)));
+      case TopicRequest.FenceResends fence ->
+          new ResendFencing(context, sealer).fence(fence, fence.replyTo(done));
       case DiscardOrphans discard -> orphans.discard(discard.tail(), discard.replyTo(done));
       case Locate locate -> locator.locate(locate, locate.replyTo(done));
       case TopicRequest.IdentifyTopic identify ->

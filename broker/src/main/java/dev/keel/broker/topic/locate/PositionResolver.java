@@ -181,8 +181,8 @@ public final class PositionResolver {
                       read.batches().stream()
                           .filter(
                               batch ->
-                                  batch.lastSequence() - batch.count()
-                                      < request.lastSequences().getOrDefault(batch.producer(), 0L))
+                                  batch.sequenceBounds()[0]
+                                      <= request.lastSequences().getOrDefault(batch.sender(), 0L))
                           .toList(),
                       last.timestampMillis() > request.untilMillis()
                           ? otherKeys

@@ -32,6 +32,24 @@ public record NamedProducer(
     @Nullable RecentBatches recent,
     long owner,
     @Nullable NameHolder holder) {
+  private static final long UNCLAIMED = 0;
+
+  /** A name that was found in batches, which do not say on what terms it had been claimed. */
+  static NamedProducer unclaimed(ProducerId name, long floor) {
+    return new NamedProducer(
+        name,
+        UNCLAIMED,
+        floor,
+        0,
+        floor,
+        StepFunction.NONE,
+        ProducerTable.UNDATED,
+        false,
+        null,
+        0,
+        null);
+  }
+
   static NamedProducer of(ClaimName claim, long incarnation) {
     return new NamedProducer(
         claim.name(),
@@ -49,6 +67,10 @@ public record NamedProducer(
 
   static long ownerOf(ClaimName claim) {
     return claim.owner() == null ? 0 : ProducerId.named(claim.owner()).value();
+  }
+
+  public boolean isClaimed() {
+    return incarnation != UNCLAIMED;
   }
 
   /** The identity that its batches bear. */
@@ -165,11 +187,19 @@ public record NamedProducer(
         .skippedTo(first);
   }
 
-  RecentBatches recentBatches() {
+  public RecentBatches recentBatches() {
     return recent == null ? RecentBatches.NONE : recent;
   }
 
   NamedProducer noting(RecentBatches.Noted batch) {
+    return with(recentBatches().with(batch));
+  }
+
+  NamedProducer withIncompleteNotes() {
+    return outlivesTopic ? with(new RecentBatches(recentBatches().batches(), true)) : this;
+  }
+
+  private NamedProducer with(RecentBatches notes) {
     return new NamedProducer(
         name,
         incarnation,
@@ -179,7 +209,7 @@ public record NamedProducer(
         ahead,
         usedByMillis,
         outlivesTopic,
-        recentBatches().with(batch),
+        notes,
         owner,
         holder);
   }

@@ -48,6 +48,14 @@ public final class ProducerBudget {
   }
 
   /**
+   * For names that are found in batches. A stale survivor's own may be as many again, and only
+   * batches whose claims were forged can bear more.
+   */
+  public static long roomForUnclaimed(List<ProducerTable> all) {
+    return 2 * NAMES_PER_VNODE - all.stream().mapToLong(ProducerTable::names).sum();
+  }
+
+  /**
    * A seal cannot be refused, so it is paid for by forgetting. A resend of what was forgotten is
    * told that its outcome is unknown.
    */

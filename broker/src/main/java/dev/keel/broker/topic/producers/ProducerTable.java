@@ -112,7 +112,7 @@ public final class ProducerTable {
     } else if (claim.first() > known.next()) {
       return claim.rules().maySkip() ? null : Result.failed(GAP);
     }
-    return known.usedByMillis() == UNDATED ? Result.ok(known.claim()) : null;
+    return known.isClaimed() && known.usedByMillis() == UNDATED ? Result.ok(known.claim()) : null;
   }
 
   /** The caller has checked that there is room, if the name is new. */
@@ -124,6 +124,9 @@ public final class ProducerTable {
     NamedProducer known = names.get(claim.name());
     if (known == null) {
       add(NamedProducer.of(claim, incarnation));
+    } else if (!known.isClaimed()) {
+      remove(known);
+      add(NamedProducer.of(claim, incarnation).withIncompleteNotes());
     } else {
       use(claim.first() > known.next() ? known.skippedTo(claim.first()) : known);
     }
@@ -207,6 +210,30 @@ public final class ProducerTable {
     List.copyOf(names.values()).forEach(named -> put(named.skippedTo(named.next())));
   }
 
+  /**
+   * The name has sent records, up to this number, that the table may not have heard of. If it is
+   * new, it is remembered with only a floor, until it is claimed.
+   */
+  public void raiseFloor(ProducerId name, long lastSequence) {
+    long floor = Math.clamp(lastSequence, 0, Long.MAX_VALUE - 1) + 1;
+    NamedProducer known = names.get(name);
+    if (known == null) {
+      add(NamedProducer.unclaimed(name, floor));
+    } else if (known.next() < floor) {
+      use(known.skippedTo(floor));
+    }
+  }
+
+  /** After a recovery the notes of Kafka's producers may lack their last batches. */
+  public void doubtNotes() {
+    List.copyOf(names.values()).forEach(named -> put(named.withIncompleteNotes()));
+  }
+
+  /** Whether batches that bear this identity are those of a name that the table has. */
+  public boolean knows(ProducerId producer) {
+    return namesById.containsKey(producer);
+  }
+
   /** Nothing is known of the unnamed producers of this segment. */
   public void doubtSegment(long segment, KeyRange keys) {
     forgottenThrough = forgottenThrough.max(StepFunction.over(keys, segment));
@@ -236,11 +263,7 @@ public final class ProducerTable {
       if (named.usedByMillis() > now.latestMillis()) {
         put(named.dated(now.latestMillis()));
       } else if (now.earliestMillis() - named.usedByMillis() > NAME_EXPIRY_MILLIS) {
-        names.remove(named.name());
-        namesById.remove(named.id());
-        namesByOwner.computeIfPresent(
-            named.owner(), (owner, count) -> count == 1 ? null : count - 1);
-        steps -= named.weight();
+        remove(named);
       }
     }
     for (int left = segments.size(); left > 0; left--) {
@@ -350,6 +373,13 @@ public final class ProducerTable {
   private void add(NamedProducer named) {
     namesById.put(named.id(), named.name());
     put(named);
+  }
+
+  private void remove(NamedProducer named) {
+    names.remove(named.name());
+    namesById.remove(named.id());
+    namesByOwner.computeIfPresent(named.owner(), (owner, count) -> count == 1 ? null : count - 1);
+    steps -= named.weight();
   }
 
   private void use(NamedProducer named) {

@@ -94,7 +94,8 @@ final class SegmentCopies {
         SealedSegment.undated(
             segment(), end, nearest.bytes(), nearest.lastTimestampMillis(), replicas),
         replicas.stream().filter(disk -> !complete.contains(disk)).toList(),
-        nearest.end() == end ? nearest.lastSequences() : Map.of());
+        nearest.end() == end ? nearest.lastSequences() : Map.of(),
+        Map.of());
   }
 
   private List<DiskId> holders(Predicate<Copy> test) {

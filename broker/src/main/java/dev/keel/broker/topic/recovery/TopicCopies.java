@@ -3,6 +3,7 @@ package dev.keel.broker.topic.recovery;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.segment.Predecessor;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.SegmentDescriptor;
 import dev.keel.protocol.wire.DataRequest.FenceTopic;
@@ -13,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** All that the serving brokers have of one topic. */
@@ -74,6 +76,15 @@ final class TopicCopies {
         .flatMap(copies -> copies.reachingBeyond(0).stream())
         .distinct()
         .toList();
+  }
+
+  /** The segments after whose seal the topic knew no producer by name. */
+  Set<Long> sealedWithoutNames() {
+    return descriptors()
+        .filter(descriptor -> !descriptor.hasNames())
+        .flatMap(descriptor -> descriptor.predecessors().stream())
+        .map(Predecessor::number)
+        .collect(Collectors.toSet());
   }
 
   /** Of two topics of one name, the later has the higher. It is zero if nothing describes this. */

@@ -17,15 +17,19 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.LastNamedBatch;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -36,19 +40,29 @@ final class TopicRebuild {
   private static final int READ_BYTES = 512 << 10;
   private static final int MAX_SEQUENCES_PER_COMMAND = 50_000;
 
+  private static final class Scanned {
+    final Map<ProducerId, Long> sequences = new LinkedHashMap<>();
+    final Map<ProducerId, Long> unknownNames = new LinkedHashMap<>();
+  }
+
   private final TopicContext context;
   private final SegmentPlacer placer;
   private final Topic topic;
   private final TopicCopies copies;
   private final SegmentChain chain;
   private final Deque<List<Finding>> remaining;
+  private final Set<Long> withoutNames;
+  private final Set<Long> scanned = new HashSet<>();
+  private final long nowMillis;
 
   TopicRebuild(TopicContext context, SegmentPlacer placer, Topic topic, TopicCopies copies) {
     this.context = context;
     this.placer = placer;
     this.topic = topic;
     this.copies = copies;
-    this.chain = new SegmentChain(topic, copies, context.loop().wallMillis());
+    this.nowMillis = context.loop().wallMillis();
+    this.withoutNames = copies.sealedWithoutNames();
+    this.chain = new SegmentChain(topic, copies, nowMillis);
     this.remaining = new ArrayDeque<>(chain.findings());
   }
 
@@ -61,14 +75,14 @@ final class TopicRebuild {
         && sequences < MAX_SEQUENCES_PER_COMMAND) {
       List<Finding> next = remaining.getFirst();
       if (next.getFirst() instanceof Finding.Sealed sealed) {
-        if (sealed.lastSequences().isEmpty() && topic.producers().hasNames()) {
+        if (needsScan(sealed)) {
           if (batch.isEmpty()) {
-            scan(sealed, sealed.segment().segment().start(), new LinkedHashMap<>(), done);
+            scan(sealed, sealed.segment().segment().start(), new Scanned(), done);
             return;
           }
           break;
         }
-        sequences += sealed.lastSequences().size();
+        sequences += sealed.lastSequences().size() + sealed.unknownNames().size();
       }
       batch.addAll(next);
       remaining.removeFirst();
@@ -81,13 +95,40 @@ final class TopicRebuild {
     }
   }
 
-  /** A complete copy has forgotten its producers, but a name's resend must not be stored twice. */
-  private void scan(
-      Finding.Sealed sealed, long from, Map<ProducerId, Long> sequences, Callback<Done> done) {
+  /**
+   * A name's resend must not be stored twice. But a complete copy has forgotten its producers, and
+   * only the batches have the names that the survivor lacks.
+   */
+  private boolean needsScan(Finding.Sealed sealed) {
+    long number = sealed.segment().id().number();
+    Set<ProducerId> producers = sealed.lastSequences().keySet();
+    if (scanned.contains(number)) {
+      return false;
+    } else if (producers.isEmpty() && topic.producers().hasNames()) {
+      return true;
+    }
+    return sealed.segment().lastTimestampMillis() > nowMillis - LastNamedBatch.RESEND_MILLIS
+        && (producers.isEmpty()
+            ? !withoutNames.contains(number)
+            : producers.stream().anyMatch(id -> id.isNamed() && !topic.producers().knows(id)));
+  }
+
+  private void note(Batch batch, Scanned found) {
+    found.sequences.put(batch.producer(), batch.lastSequence());
+    if (batch.isNamed()
+        && !topic.producers().knows(batch.producer())
+        && LastNamedBatch.of(batch).mayBeResentAt(nowMillis)) {
+      found.unknownNames.put(batch.sender(), batch.lastSequence());
+    }
+  }
+
+  private void scan(Finding.Sealed sealed, long from, Scanned found, Callback<Done> done) {
     SealedSegment segment = sealed.segment();
     if (from >= segment.end()) {
       List<Finding> findings = new ArrayList<>(remaining.removeFirst());
-      findings.set(0, new Finding.Sealed(segment, sealed.unfinished(), sequences));
+      findings.set(
+          0, new Finding.Sealed(segment, sealed.unfinished(), found.sequences, found.unknownNames));
+      scanned.add(segment.id().number());
       remaining.addFirst(findings);
       run(done);
       return;
@@ -98,10 +139,8 @@ final class TopicRebuild {
         (holder, answered) -> context.replicas().call(holder, read, answered),
         done.delegateFailure(
             chunk -> {
-              chunk
-                  .batches()
-                  .forEach(batch -> sequences.put(batch.producer(), batch.lastSequence()));
-              scan(sealed, chunk.batches().getLast().end(), sequences, done);
+              chunk.batches().forEach(batch -> note(batch, found));
+              scan(sealed, chunk.batches().getLast().end(), found, done);
             }));
   }
 

@@ -107,6 +107,7 @@ final class RecoveryApplier {
     topic
         .producers()
         .addSealed(segment.id().number(), segment.segment().keys(), sealed.lastSequences());
+    var unused = topics.producers().raiseFloors(topic, sealed.unknownNames());
     if (sealed.lastSequences().isEmpty()) {
       topic.producers().doubtSegment(segment.id().number(), segment.segment().keys());
     }
@@ -124,6 +125,7 @@ final class RecoveryApplier {
   private void reopen(Topic topic, RecoveryStep.Reopen reopen) {
     topic.reopen(reopen, topics.nextLayoutVersion(), topics.counterFloor());
     topic.producers().doubtNames();
+    topic.producers().doubtNotes();
     topic.producers().doubtAcknowledged();
     topics.producers().sealed(topic);
   }

@@ -47,10 +47,14 @@ public sealed interface RecoveryStep {
      *
      * @param unfinished the replicas whose copies are yet to be completed
      * @param lastSequences empty if they are not known
+     * @param unknownNames the last numbers of the names in it that the topic lacks
      */
     @Tag(1)
     record Sealed(
-        SealedSegment segment, List<DiskId> unfinished, Map<ProducerId, Long> lastSequences)
+        SealedSegment segment,
+        List<DiskId> unfinished,
+        Map<ProducerId, Long> lastSequences,
+        Map<ProducerId, Long> unknownNames)
         implements Finding {}
 
     /** It was known with records, but the seal that was committed found none. */

@@ -198,7 +198,8 @@ public final class Topic {
         settingsVersion,
         range.layoutVersion(),
         range.segment(),
-        range.predecessors());
+        range.predecessors(),
+        producers().hasNames());
   }
 
   public boolean hasOfflineRange(ClusterMap map) {

@@ -85,6 +85,11 @@ public sealed interface TopicCommand {
   record Take(TopicId topic, TopicRequest.TakeName request, long incarnation)
       implements TopicCommand {}
 
+  /** These names may have sent up to these numbers. */
+  @Tag(48)
+  record RaiseFloors(TopicName name, TopicId topic, Map<ProducerId, Long> lastSequences)
+      implements TopicCommand {}
+
   @Tag(41)
   record Mark(TopicRequest.MarkStored request) implements TopicCommand {}
 

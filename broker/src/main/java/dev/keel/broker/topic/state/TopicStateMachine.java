@@ -202,6 +202,8 @@ public final class TopicStateMachine {
           find(claim.request().topic(), claim.topic()).then(topic -> producers.claim(topic, claim));
       case TopicCommand.Take take ->
           find(take.request().topic(), take.topic()).then(topic -> producers.take(topic, take));
+      case TopicCommand.RaiseFloors(var name, var id, var lastSequences) ->
+          find(name, id).then(topic -> producers.raiseFloors(topic, lastSequences));
       case TopicCommand.Mark(var mark) -> producers.mark(mark);
       case TopicCommand.Note note ->
           find(note.topic()).then(topic -> topic.producers().note(note.name(), note.batch()));

@@ -1,12 +1,14 @@
 package dev.keel.broker.topic.state;
 
 import dev.keel.broker.clock.MajorityTime;
+import dev.keel.broker.topic.producers.NamedProducer;
 import dev.keel.broker.topic.producers.ProducerBudget;
 import dev.keel.broker.topic.producers.ProducerTable;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.CopySummary;
+import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SequenceRules;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.TopicRequest.ClaimName;
@@ -50,15 +52,27 @@ public final class VnodeProducers {
   /** A new name begins at a random number, which no holder of a forgotten one has used. */
   Result<Done> take(Topic topic, TopicCommand.Take take) {
     TakeName request = take.request();
-    if (topic.producers().named(request.name()) != null) {
+    NamedProducer known = topic.producers().named(request.name());
+    if (known != null && known.isClaimed()) {
       return topic.producers().take(request);
     }
-    long first = 1 + (take.incarnation() >>> 4);
+    long first = known != null ? known.next() : 1 + (take.incarnation() >>> 4);
     var claim =
         new ClaimName(
             request.topic(), request.name(), first, SequenceRules.DEFAULT, request.owner());
     return claim(topic, new TopicCommand.Claim(take.topic(), claim, take.incarnation()))
         .then(claimed -> topic.producers().take(request));
+  }
+
+  Result<Done> raiseFloors(Topic topic, Map<ProducerId, Long> lastSequences) {
+    ProducerTable table = topic.producers();
+    long room = lastSequences.isEmpty() ? 0 : ProducerBudget.roomForUnclaimed(tables());
+    for (Map.Entry<ProducerId, Long> last : lastSequences.entrySet()) {
+      if (table.named(last.getKey()) != null || room-- > 0) {
+        table.raiseFloor(last.getKey(), last.getValue());
+      }
+    }
+    return Result.ok(Done.DONE);
   }
 
   Result<Done> mark(MarkStored mark) {

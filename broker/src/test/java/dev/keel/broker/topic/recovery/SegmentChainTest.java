@@ -151,7 +151,7 @@ class SegmentChainTest {
     var segment = new Segment(new SegmentId(ID, number), KeyRange.ALL, start, PLACEMENT);
     var descriptor =
         new SegmentDescriptor(
-            NAME, TopicSettings.DEFAULT, 0, 1, segment, Stream.ofNullable(before).toList());
+            NAME, TopicSettings.DEFAULT, 0, 1, segment, Stream.ofNullable(before).toList(), false);
     for (int i = 0; i < ends.length; i++) {
       var copy = new FenceTopic.Copy(descriptor, summary(ends[i]), ends[i]);
       copies.add(DISKS.get(i), new FenceTopic.Copies(List.of(copy), List.of(), 0, null));

@@ -330,7 +330,7 @@ public final class ClusterAdmin {
                 done.delegateFailure(read -> done.ok(unpack(tail, read.batches(), from)))));
   }
 
-  /** The positions of a tail's records that are in the topic too, since they were sent again. */
+  /** The positions of a tail's records that were resent. No named producer can resend any later. */
   public CompletableFuture<Set<Long>> findResent(OrphanedTail tail) {
     requireNonNull(tail);
     return session.submit(done -> new ResentRecordSearch(session, tail, done).start());

@@ -8,14 +8,17 @@ import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.LastNamedBatch;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.topic.OrphanedTail;
+import dev.keel.protocol.wire.TopicRequest.FenceResends;
 import dev.keel.protocol.wire.TopicRequest.FindResent;
 import dev.keel.protocol.wire.TopicRequest.ReadOrphans;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -25,9 +28,10 @@ import java.util.function.BiConsumer;
 /**
  * Finds the records of an orphaned tail that their producers sent again, and so are in the topic.
  *
- * <p>A batch keeps only its last number. But numbers rise, so that bounds each earlier record's. A
- * later record whose bound is within its producer's numbers in the tail is a resend, and its
- * contents say of which record. Equal records of one producer can stand for each other.
+ * <p>A later record whose number is within its producer's numbers in the tail is a resend, and its
+ * contents say of which record. Equal records of one producer can stand for each other. An unnamed
+ * producer's batch keeps only its last number, but that bounds the others, and a resend has the
+ * same ends. Named producers are fenced first, since a successor could resend after the search.
  */
 final class ResentRecordSearch {
   /** How far the search goes beyond the first later record: the longest that a producer retries. */
@@ -39,7 +43,7 @@ final class ResentRecordSearch {
   private record Contents(
       ProducerId producer, Bytes key, Bytes value, Map<String, String> headers) {
     static Contents of(Batch batch, ReadRecord record) {
-      return new Contents(batch.producer(), record.key(), record.value(), record.headers());
+      return new Contents(batch.sender(), record.key(), record.value(), record.headers());
     }
   }
 
@@ -47,6 +51,7 @@ final class ResentRecordSearch {
   private final OrphanedTail tail;
   private final Callback<Set<Long>> done;
   private final Map<ProducerId, Long> lastSequences = new HashMap<>();
+  private final Map<ProducerId, LastNamedBatch> named = new LinkedHashMap<>();
   private final LongSummaryStatistics keyHashes = new LongSummaryStatistics();
 
   /** By id, since the two halves of a merged range may each read the same batch. */
@@ -63,17 +68,34 @@ final class ResentRecordSearch {
     readTail(
         tail.from(),
         (batch, records) -> {
-          lastSequences.put(batch.producer(), batch.lastSequence());
+          lastSequences.put(batch.sender(), batch.lastSequence());
+          if (batch.isNamed()) {
+            named.put(batch.sender(), LastNamedBatch.of(batch));
+          }
           records.forEach(record -> keyHashes.accept(KeyRange.hash(record.key())));
         },
-        () ->
-            search(
-                lastSequences.isEmpty()
-                    ? StepFunction.NONE
-                    : new StepFunction.Builder()
-                        .add(keyHashes.getMin(), keyHashes.getMax() + 1, tail.from())
-                        .build(),
-                Long.MAX_VALUE));
+        this::fence);
+  }
+
+  private void fence() {
+    if (named.isEmpty()) {
+      search();
+    } else {
+      session.call(
+          new FenceResends(
+              tail, List.copyOf(named.values()), keyHashes.getMin(), keyHashes.getMax()),
+          done.delegateFailure(fenced -> search()));
+    }
+  }
+
+  private void search() {
+    search(
+        lastSequences.isEmpty()
+            ? StepFunction.NONE
+            : new StepFunction.Builder()
+                .add(keyHashes.getMin(), keyHashes.getMax() + 1, tail.from())
+                .build(),
+        Long.MAX_VALUE);
   }
 
   private void search(StepFunction from, long firstMillis) {
@@ -81,10 +103,7 @@ final class ResentRecordSearch {
       match();
       return;
     }
-    long span =
-        lastSequences.keySet().stream().anyMatch(ProducerId::isNamed)
-            ? NAMED_SPAN_MILLIS
-            : SPAN_MILLIS;
+    long span = named.isEmpty() ? SPAN_MILLIS : NAMED_SPAN_MILLIS;
     long untilMillis = Math.min(firstMillis, Long.MAX_VALUE - span) + span;
     session.call(
         new FindResent(tail.topic(), tail.segment().topic(), lastSequences, from, untilMillis),
@@ -96,10 +115,11 @@ final class ResentRecordSearch {
   }
 
   private void noteResends(Batch batch) {
-    long lastInTail = lastSequences.getOrDefault(batch.producer(), 0L);
-    long bound = batch.lastSequence() - batch.count();
+    long lastInTail = lastSequences.getOrDefault(batch.sender(), 0L);
+    long[] bounds = batch.sequenceBounds();
+    int next = 0;
     for (ReadRecord record : recordsOf(batch)) {
-      if (++bound <= lastInTail) {
+      if (bounds[next++] <= lastInTail) {
         resends
             .computeIfAbsent(Contents.of(batch, record), unused -> new HashSet<>())
             .add(record.id());

@@ -171,7 +171,7 @@ final class ReplicaComparison {
         throw KeelException.refused(e.code(), stretch + " at " + holder + ": " + e.getMessage());
       }
     }
-    long compressed = batches.stream().filter(batch -> batch.flags() == BatchFlags.ZSTD).count();
+    long compressed = batches.stream().filter(batch -> batch.encoding() == BatchFlags.ZSTD).count();
     runLog.count("storage", StorageCase.COMPRESSED_BATCH, compressed);
     return batches;
   }

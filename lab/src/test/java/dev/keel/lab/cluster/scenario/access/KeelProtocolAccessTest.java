@@ -209,6 +209,7 @@ class KeelProtocolAccessTest {
         row(new TopicRequest.Split(TOPIC, NO_TOPIC, 0, KeyRange.ALL), topic(ADMIN)),
         row(new TopicRequest.Merge(TOPIC, NO_TOPIC, 0, KeyRange.ALL), topic(ADMIN)),
         row(new TopicRequest.Revive(TOPIC, NO_TOPIC, List.of()), topic(ADMIN)),
+        row(new TopicRequest.FenceResends(tail, List.of(), 0, 0), topic(ADMIN)),
         row(new TopicRequest.DiscardOrphans(tail), topic(ADMIN)),
         row(
             new GroupRequest.Join(GROUP, 2, List.of(TOPIC), StartPosition.EARLIEST),

@@ -27,17 +27,17 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A cluster in which one vnode, that of {@link #TOPIC}, is going to lose its majority. */
-final class DoomedVnode {
+public final class DoomedVnode {
   static final String TOPIC = "arrivals";
 
-  final SimCluster cluster;
+  public final SimCluster cluster;
   final VnodeId id;
   final SimBroker survivor;
   final List<SimBroker> doomed;
   private final Ring ring;
 
   /** The seed also chooses the survivor, which is the leader if it is a multiple of three. */
-  DoomedVnode(int seed) {
+  public DoomedVnode(int seed) {
     this(seed, 8);
   }
 
@@ -74,13 +74,13 @@ final class DoomedVnode {
   }
 
   /** From now on the survivor's log lacks all that the other two commit. */
-  void leaveSurvivorBehind() {
+  public void leaveSurvivorBehind() {
     cluster.runFor(Duration.ofSeconds(1));
     cluster.world().partition(List.of(survivor.machine()), machinesOf(doomed));
     cluster.runFor(Duration.ofSeconds(2));
   }
 
-  void loseMajority() {
+  public void loseMajority() {
     lose(doomed);
   }
 
@@ -122,7 +122,7 @@ final class DoomedVnode {
   }
 
   /** As an operator would, for each vnode that needs it. */
-  void recover() {
+  public void recover() {
     while (true) {
       ClusterMap map = cluster.await(cluster.admin().freshView()).map();
       Optional<Vnode> lost =

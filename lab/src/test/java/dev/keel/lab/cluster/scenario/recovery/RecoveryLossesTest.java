@@ -284,7 +284,7 @@ class RecoveryLossesTest {
     var unheard = new Segment(new SegmentId(old.id().topic(), 99), old.keys(), 1, old.placement());
     var descriptor =
         new SegmentDescriptor(
-            new TopicName(TOPIC), TopicSettings.DEFAULT, 0, 1, unheard, List.of());
+            new TopicName(TOPIC), TopicSettings.DEFAULT, 0, 1, unheard, List.of(), false);
     var batch = new Batch(1, 1, 0, new ProducerId(1), 1, Bytes.utf8("late"));
     var late =
         new DataRequest.Replicate(

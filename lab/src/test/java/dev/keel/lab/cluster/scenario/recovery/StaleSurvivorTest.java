@@ -21,7 +21,6 @@ import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.topic.TopicDescription;
-import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -190,7 +189,6 @@ class StaleSurvivorTest {
 
   @ParameterizedTest(name = "the survivor knows the name: {0}")
   @ValueSource(booleans = {true, false})
-  @ExpectedToFail(bug = 172, with = "Expected a failure", cases = 2)
   void aNamedProducersResendIsNotStoredTwice(boolean known) {
     if (!known) {
       vnode.leaveSurvivorBehind();
@@ -209,6 +207,20 @@ class StaleSurvivorTest {
         .isEqualTo(Outcome.UNKNOWN);
     cluster.await(named(2).send(TOPIC, "a", "a4"));
     assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1", "a2", "a3", "a4");
+  }
+
+  @Test
+  void norIsOneInAnActiveSegment() {
+    vnode.leaveSurvivorBehind();
+    cluster.await(named(0).send(TOPIC, "a", "a2"));
+
+    loseAndRecover();
+
+    assertThat(cluster.awaitFailure(named(0).send(TOPIC, "a", "a2")).outcome())
+        .isEqualTo(Outcome.UNKNOWN);
+    cluster.await(named(1).send(TOPIC, "a", "a3"));
+    cluster.await(named(1).send(TOPIC, "a", "a3"));
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1", "a2", "a3");
   }
 
   @ParameterizedTest(name = "complete: {0}")

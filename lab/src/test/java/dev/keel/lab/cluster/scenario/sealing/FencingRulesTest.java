@@ -70,7 +70,8 @@ class FencingRulesTest {
   void aWriterThatHasReportedAnEndNeverOpensEvenIfItHadNotBegun() {
     var open =
         new Open(
-            new SegmentDescriptor(ARRIVALS, TopicSettings.DEFAULT, 0, 1, segment, List.of()), 0);
+            new SegmentDescriptor(ARRIVALS, TopicSettings.DEFAULT, 0, 1, segment, List.of(), false),
+            0);
 
     assertThat(cluster.await(peer.send(writer, new Stop(segment)))).isEqualTo(CopySummary.EMPTY);
 

@@ -6,18 +6,19 @@ import dev.keel.client.Producer;
 import dev.keel.client.ProducerOptions;
 import dev.keel.client.Start;
 import dev.keel.common.Bytes;
+import dev.keel.common.Outcome;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.simulator.Drive;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,23 +48,35 @@ class SuccessorsResendTest {
   /** The first run is the control. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedToFail(bug = 114, with = "the copies", cases = 2)
   void orAfterTheCommand(boolean after) {
     if (after) {
       republish();
-    }
-    cluster.await(successor.send(TOPIC, "a", "a-resent"));
-    if (!after) {
+      assertResendIsUnknown(successor);
+    } else {
+      cluster.await(successor.send(TOPIC, "a", "a-resent"));
       republish();
     }
 
+    assertStoredOnce();
+    Producer next = cluster.client().producer(ProducerOptions.DEFAULT.named("feed", 2));
+    assertThat(cluster.await(next.send(TOPIC, "a", "new")).id()).isPresent();
+  }
+
+  /** It has its claim and its writer, so only a seal makes it ask the vnode. */
+  @Test
+  void orByASuccessorThatBeganBeforeTheCommand() {
+    Producer early = cluster.client().producer(ProducerOptions.DEFAULT.named("feed", 0));
+    cluster.await(early.send(TOPIC, "a", "a0"));
+
+    republish();
+
+    assertResendIsUnknown(early);
     assertStoredOnce();
   }
 
   /** The first run is the control, in which the numbers of the resend's batch have no gap. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedToFail(bug = 114, with = "the copies", cases = 2)
   void orInOneBatchWithNewRecords(boolean writesAnotherRange) {
     cluster.await(cluster.admin().split(TOPIC, Bytes.EMPTY));
     String elsewhere =
@@ -124,6 +137,11 @@ class SuccessorsResendTest {
 
   private List<String> valuesOf(OrphanedTail listed) {
     return SimCluster.valuesOf(cluster.await(cluster.admin().readOrphans(listed, listed.from())));
+  }
+
+  private void assertResendIsUnknown(Producer producer) {
+    assertThat(cluster.awaitFailure(producer.send(TOPIC, "a", "a-resent")).outcome())
+        .isEqualTo(Outcome.UNKNOWN);
   }
 
   private void assertStoredOnce() {
