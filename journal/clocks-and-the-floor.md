@@ -21,7 +21,7 @@ An idle segment used to be rolled when its last timestamp was old. It is now rol
 its last record stays up to half the retention longer than it did.
 
 Timestamps within a segment must not fall, since a seek bisects them. Ending a segment after a wrong timestamp limits the harm of a clock that is ahead,
-but does nothing for one that is behind. So the writer also corrects its clock by its followers'. Only a broker's first segment waits for that poll.
+but does nothing for one that is behind. So the writer also corrects its clock by its followers'. A broker's first segment waits for that poll, and [so does a record after a quiet spell](bugs/184-drift-while-quiet.md).
 
 ## Where the floor lies
 

@@ -4,10 +4,12 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.runtime.Loop;
+import dev.keel.runtime.Timer;
 import dev.keel.runtime.rpc.ConnectionPool;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The clock for records' timestamps. It is the broker's own time of day while that agrees with
@@ -20,10 +22,19 @@ public final class TimestampClock {
 
   private static final long POLL_INTERVAL_MILLIS = Duration.ofSeconds(1).toMillis();
 
+  /** Both of this broker's clocks may have drifted since a poll that is so old. */
+  private static final long STALE_MILLIS = Duration.ofSeconds(5).toMillis();
+
+  /** One segment's silent followers must not hold up the other segments. */
+  private static final Duration MAX_WAIT = Duration.ofMillis(250);
+
   private final Loop loop;
   private final DiskId self;
   private final ConnectionPool peers;
-  private final List<Runnable> awaitingFirstPoll = new ArrayList<>();
+  private final Queue<Runnable> awaitingPoll = new ArrayDeque<>();
+
+  /** Set while tasks wait for a stale comparison to be renewed. */
+  private @Nullable Timer waitLimit;
 
   /** What to add to the monotonic clock to get the majority's time. */
   private long offsetMillis;
@@ -45,21 +56,27 @@ public final class TimestampClock {
     return everAgreed && Math.abs(own - agreed) > ClockPoll.CLOSE_MILLIS ? agreed : own;
   }
 
-  /** Runs {@code next} at once, unless this broker has yet to compare its clock with any other. */
-  public void afterFirstPoll(Placement placement, Runnable next) {
-    if (everPolled) {
+  /**
+   * Runs {@code next} at once, unless this broker has yet to compare its clock with any other, or
+   * has not done so lately. Tasks run in the order in which they came.
+   */
+  public void whenCompared(Placement placement, Runnable next) {
+    long sincePollMillis = monotonicMillis() - lastPollMillis;
+    if (!polling && everPolled && sincePollMillis > STALE_MILLIS) {
+      waitLimit = loop.schedule(MAX_WAIT, this::release);
+    }
+    if (everPolled && waitLimit == null && awaitingPoll.isEmpty()) {
       next.run();
     } else {
-      awaitingFirstPoll.add(next);
+      awaitingPoll.add(next);
     }
-    pollIfDue(placement);
+    if (!polling && (!everPolled || sincePollMillis >= POLL_INTERVAL_MILLIS)) {
+      poll(placement);
+    }
   }
 
-  public void pollIfDue(Placement placement) {
+  private void poll(Placement placement) {
     long began = monotonicMillis();
-    if (polling || (everPolled && began - lastPollMillis < POLL_INTERVAL_MILLIS)) {
-      return;
-    }
     polling = true;
     lastPollMillis = began;
     ClockPoll.run(
@@ -80,9 +97,18 @@ public final class TimestampClock {
           }
           polling = false;
           everPolled = true;
-          awaitingFirstPoll.forEach(Runnable::run);
-          awaitingFirstPoll.clear();
+          release();
         });
+  }
+
+  private void release() {
+    if (waitLimit != null) {
+      waitLimit.cancel();
+      waitLimit = null;
+    }
+    while (!awaitingPoll.isEmpty()) {
+      awaitingPoll.remove().run();
+    }
   }
 
   private long monotonicMillis() {

@@ -117,7 +117,6 @@ final class SegmentWriter implements SegmentTail {
   }
 
   void produce(Produce request, Callback<Produce.Appended> done) {
-    owner.clock().pollIfDue(segment.placement());
     long nowMillis = owner.clock().nowMillis();
     if (!stopping && lastTimestampMillis > nowMillis + TimestampClock.MAX_LEAD_MILLIS) {
       dropFutureTimestamp(nowMillis);

@@ -56,7 +56,7 @@ public final class SegmentWriters implements ConnectionPool.Listener {
 
   /** Opens a segment, unless another boot was to write it or this one has stopped writing it. */
   public void open(Open request, int maxRecordBytes, Callback<AcknowledgedEnd> done) {
-    clock.afterFirstPoll(
+    clock.whenCompared(
         request.segment().placement(), () -> done.complete(open(request, maxRecordBytes)));
   }
 
@@ -77,11 +77,16 @@ public final class SegmentWriters implements ConnectionPool.Listener {
   }
 
   public void produce(Produce request, Callback<Produce.Appended> done) {
-    if (writing.containsKey(request.segment())) {
-      admission.admit(request.records().length(), done, () -> produceAdmitted(request, done));
+    SegmentWriter writer = writing.get(request.segment());
+    if (writer != null) {
+      clock.whenCompared(writer.segment().placement(), () -> admit(request, done));
     } else {
       done.fail(SegmentWriter.NOT_WRITER);
     }
+  }
+
+  private void admit(Produce request, Callback<Produce.Appended> done) {
+    admission.admit(request.records().length(), done, () -> produceAdmitted(request, done));
   }
 
   private void produceAdmitted(Produce request, Callback<Produce.Appended> done) {
