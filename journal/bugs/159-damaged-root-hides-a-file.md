@@ -9,7 +9,7 @@
 **Fix:** a root is stored again in other pages of the device, and the scrub checks both. A reader reports a damaged header or root as before, and goes on with the root that is intact.
 A header that is intact and names another file still hides everything.
 
-**Test:** `DamagedIndexTest`, and `ScrubTest` for the mirror. `DamageTest.noFlippedBitInASortedFileIsEverServed` demanded that every flip cost a record; it now demands all records, or a copy that is known to be damaged.
+**Test:** `DamagedIndexTest`, and `ScrubTest` for the mirror. `DamageTest.noFlippedBitInASortedFileIsEverServed` demanded that every flip cost a record; it now demands that a read reports every flip, but for those in the mirror, which cost no record.
 
 **Cost:** up to 4 KiB and one more root for each run. The formats of sorted files and of the checkpoint change, and older data is refused.
 A page of the index is still stored once, so its damage is that of its 128 blocks. A truncation takes both roots, and so the runs that it reaches.

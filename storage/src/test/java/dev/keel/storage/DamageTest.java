@@ -23,6 +23,9 @@ class DamageTest {
   private static final List<SegmentId> TEN =
       LongStream.range(0, 10).mapToObj(number -> segment(1, number)).toList();
 
+  /** Of a file with twelve blocks. It ends with its root's mirror, which only the scrub reads. */
+  private static final int ROOT_BYTES = 195;
+
   private final StorageFixture fixture = StorageFixture.unscrubbed(1).start();
 
   @Test
@@ -50,7 +53,8 @@ class DamageTest {
       fixture.cutPowerAndRestart();
       List<Batch> served = fixture.readOn(FIRST, 0);
       assertThat(served).isEqualTo(batches.subList(0, served.size()));
-      assertThat(served.size() == 12 || fixture.isDamaged(FIRST)).isTrue();
+      boolean inMirror = offset >= drive.sizeOf(file) - ROOT_BYTES;
+      assertThat(inMirror ? served.size() == 12 : fixture.isDamaged(FIRST)).isTrue();
       drive.restore(sound);
     }
   }
