@@ -187,6 +187,8 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [181](bugs/181-tail-behind-a-cursor.md) | A vnode's recovery can bring back a failed writer's records behind a live cursor | **open** |
 | [182](bugs/182-descriptor-length.md) | A journal that decoded wrongly exhausted the heap, where it should have been named | fixed |
 | [183](bugs/183-elections-after-full-disks.md) | After every disk has been full, reads can time out for minutes | **open** |
+| [184](bugs/184-drift-while-quiet.md) | After a quiet spell a writer stamped records by clocks that had drifted | fixed |
+| [187](bugs/187-uneven-leaderships.md) | With hundreds of brokers, leaderships can differ by two | **open** |
 
 ## Before the numbered list
 

@@ -20,7 +20,7 @@ A row that is **not settled** has no verdict yet, and so no bug's number or mark
 | 11 | A drained broker's removal waits for an operator | fixed | 20: `ClearedTailTest`, `DismissedTailTest` |
 | 12 | An unacknowledged tail is listed, and the remedy stores it twice | fixed | 21 and 114: `OrphanedTailTest`, `SuccessorsResendTest` |
 | 13 | `CURSOR_EXPIRED` for a cursor that missed nothing | open | 29 and 30 are fixed. 150 is open, if all copies of the segment were gone: `CursorExpiryTest` |
-| 14 | Two wrong clocks delete early; a stray clock mistimes records | fixed | Deletion: 149, `WrongClockTest`. Timestamps under a stray monotonic clock were not examined, and are still an exception in the guarantees |
+| 14 | Two wrong clocks delete early; a stray clock mistimes records | fixed | 149: `WrongClockTest`; 184: `StrayClockTest` |
 | 15 | A raw commit from the future | fixed | 104: `CommittedCursorLimitsTest`, `SignedEndTest`, `HugeCursorTest` |
 | 16 | Another's producer name or id | fixed | 85: `ProducerOwnershipTest` |
 | 17 | With `consume` on a group, a token can commit for any member | no bug | The right is to the group: the same token may join, be given the keys and commit them, so a secret for each member would take nothing from it. Since 104 it cannot commit beyond the end |
@@ -29,7 +29,7 @@ A row that is **not settled** has no verdict yet, and so no bug's number or mark
 | 20 | Kafka: listeners differ in `--kafka-partitions`; a partitioner that ignores keys | fixed / no bug | 137, `LeaderAddressTest`. A partitioner that spreads one key has the producer itself send its records in separate streams, in no order that a broker can know; they are still read in the order of their acknowledgment. 166 is fixed: `PlainProduceTest` |
 | 21 | A broker that gossip does not reach accepts a revoked token | fixed | 91, 120: `TokenRevocationTest`. What remains is the seconds until a broker knows that it is cut off, or until one that wakes hears a peer, which S7 allows |
 | 21 | A revocation confirmed at the moment of a cut | fixed | 152: `TokenRevocationTest` |
-| 22 | No quota for a token; brokers' certificates; the audit log | **not settled** | Groups, members, names, ranges and sealed segments are charged to their owner: 121, 145. There is no quota on stored bytes, and no fairness among one gateway's callers. Certificates and the audit log are no bug: the threat model trusts brokers |
+| 22 | No quota on stored bytes; brokers' certificates; the audit log | no bug | Groups, members, names, ranges and sealed segments are charged to their owner (121, 145), and a quota bounds a token's rate (S10). Nothing promises a share of the disks, or of one gateway's time: retention bounds a topic, and full disks lose nothing (D8, D9). The threat model trusts brokers |
 | 23 | A hostile client behind the same address keeps others out | fixed | 154: `HttpAuthorizerTest`. Clients that share a token and an address still share their places |
 | 23 | Floods raise p99; never run with TLS or tokens | no bug | `keel-lab flood --secure`, twice on a busy machine: no broker stopped and no call failed, which is all that S13 promises. p99 rose 3 to 12 times. Floods of requests did fail calls: 153 (`DescriptionFloodTest`), 158 |
 | 24 | A group deadlocks after a dropped promotion and a lost disk | fixed | By the joint configurations of bugs 37 to 42; `DroppedPromotionTest.aVnodeServesAgainIfThatLeaderHasLostItsDisk` |
@@ -84,14 +84,14 @@ The ids are those of [the list of promises](../checks/promises.md).
 | A slow member holds up no keys | no bug | Only those that it must release wait, since two members may not hold a key (14) |
 | A round trip that jumps to 400 ms causes a failover | no bug | Until the answer comes, that is what a dead peer looks like. A failover gives no wrong answer |
 | A return is over in 5 s | **not settled** | W9 |
-| Whatever the clocks do | **not settled** | Retention is fixed (149); timestamps were not examined |
+| Whatever the clocks do | fixed | Row 14. If most clocks are wrong, nothing can tell the time |
 | No cursor is falsely expired | open | 150 |
 | One damaged disk is survived | fixed | Row 1 |
 | A member may be silent for 10 s | no bug | Row 36 |
 | Old cursors are unknown; raw frames are trusted | fixed | Rows 35 and 15 |
 | A dead broker's tails are not checked | fixed | Row 4 |
-| Leaderships are within one of each other | **not settled** | Not examined |
-| Ready means that every vnode has a leader | **not settled** | Not examined |
+| Leaderships are within one of each other | open | 187, with hundreds of brokers |
+| Ready means that every vnode has a leader | no bug | Promise A8 is about the broker. If one leaderless vnode made every broker unready, a load balancer would turn away the clients of all the others. `cluster status --wait` is the check of the whole cluster |
 | A seed that fails gets a test | fixed | [The rule](../docs/simulation.md) is restored |
 
 ## Stalls that were never explained
@@ -156,8 +156,7 @@ two [at 100 brokers](failure-detector.md), 32 s in [the three stories](the-three
 | On a very busy machine, clients waited 2.2 to 8 s at one broker's failure | **not settled** | Bug 78 explains only Kafka's waits at pauses and isolations |
 | `OverloadTest`'s two cases of disks that cannot keep up fail on about one other seed in ten | **not settled** | They store 8 to 13% less since the fix of 116. Before it, one failed on one seed in 16 |
 | Seed 3002715 of `simulate` fails at 4b158c97 | fixed | A fault of the harness. A broker rightly stopped at an injected failure of fsync, in a restart of its own. That now counts as a crash, which only such a failure excuses: `FailedRestartTest` |
-| `DamageTest` no longer demands that a read notices a flipped header or root | **not settled** | Since 159 the mirror serves the records. Only `ScrubTest` demands that the damage is found |
-| A stray monotonic clock mistimes records | **not settled** | The second half of row 14. Not examined |
+| `DamageTest` no longer demands that a read notices a flipped header or root | fixed | It does again, for every byte that the file had before 159 |
 
 ## The simulator's excuses
 

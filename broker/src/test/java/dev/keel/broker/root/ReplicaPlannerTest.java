@@ -10,6 +10,7 @@ import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cluster.Zone;
+import dev.keel.simulator.testing.ExpectedToFail;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -89,6 +90,24 @@ class ReplicaPlannerTest {
     List<DiskId> after = preferredLeaders(fixture);
     assertThat(IntStream.range(0, after.size()).filter(i -> !after.get(i).equals(before.get(i))))
         .hasSizeLessThan(12);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {33, 133})
+  @ExpectedToFail(bug = 187, with = "leaderships", cases = 2)
+  void leadershipsAreEvenAfterAReplacement(int perZone) {
+    PlannerFixture fixture = new PlannerFixture("abc".repeat(perZone), 3 * perZone + 1);
+    Random random = new Random(1);
+    for (int turn = 0; turn < 3; turn++) {
+      DiskId replaced = fixture.disk(random.nextInt(3 * perZone));
+      Zone zone = fixture.view(false).map().broker(replaced).orElseThrow().zone();
+      fixture.lose(replaced);
+      fixture.settle();
+      fixture.add(zone);
+      fixture.settle();
+
+      assertThat(fixture.spreadOf(fixture::leads)).as("leaderships").isLessThanOrEqualTo(1);
+    }
   }
 
   @Test
