@@ -124,15 +124,6 @@ final class FetchOperation {
         && delivered.cursor().equals(next.cursor());
   }
 
-  private void halted(Failure failure) {
-    if (!finished && failure.code() == ErrorCode.INVALID_CURSOR) {
-      checkToken(
-          true, assignment -> dispatcher.report(failure)); // A recreated topic is a new generation.
-    } else {
-      dispatcher.report(failure);
-    }
-  }
-
   /**
    * The next cursor covers all records delivered under this one, yet says nothing of keys that have
    * been lost. So a fetch fails, as a commit would, unless their records were committed.
@@ -208,6 +199,9 @@ final class FetchOperation {
                   // A gap can be skipped only once it is reached, and a failure moves no cursor.
                   if (fetch.skipExpired() && failure.code() == ErrorCode.CURSOR_EXPIRED) {
                     skipAndPoll(assignment);
+                  } else if (failure.code() == ErrorCode.INVALID_CURSOR) {
+                    // A recreated topic is a new generation.
+                    checkToken(true, same -> done.fail(failure));
                   } else {
                     done.fail(failure);
                   }
@@ -296,7 +290,7 @@ final class FetchOperation {
 
     @Override
     public void halted(PollDispatcher from, Failure failure) {
-      current.halted(failure);
+      from.report(failure);
     }
   }
 }
