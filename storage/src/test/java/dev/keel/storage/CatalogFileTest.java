@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keel.common.Bytes;
 import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.runtime.DiskFile;
@@ -57,6 +58,22 @@ class CatalogFileTest {
     fixture.segments().delete(OLD);
     assertThat(fixture.segments().isDeleted(OLD)).isTrue();
     assertThat(fixture.segments().descriptor(OLD)).isEqualTo(Bytes.EMPTY);
+  }
+
+  @Test
+  void aListingThatSkipsTheRestOfATopicGoesOnWithTheNext() {
+    for (int number = 0; number < COPIES; number++) {
+      fixture.append(segment(2, number), 10);
+      fixture.segments().markComplete(segment(2, number));
+      fixture.flush();
+    }
+    fixture.idle();
+    List<Result<List<SegmentId>>> pages = new ArrayList<>();
+
+    fixture.segments().segmentsAfter(segment(1, Long.MAX_VALUE), 2, pages::add);
+    fixture.idle();
+
+    assertThat(pages).containsExactly(Result.ok(List.of(segment(2, 0), segment(2, 1))));
   }
 
   @Test

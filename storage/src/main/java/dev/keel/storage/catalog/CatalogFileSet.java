@@ -71,8 +71,11 @@ public final class CatalogFileSet {
 
   /** The next rows after a segment, in order. */
   public List<SegmentCopy> rowsAfter(SegmentId after, int limit) {
-    var next = new SegmentId(after.topic(), after.number() + 1);
-    return merge(files, next, SegmentCatalog.LAST_SEGMENT).limit(limit).toList();
+    // The next number would overflow, if the caller skips the rest of a topic.
+    return merge(files, after, SegmentCatalog.LAST_SEGMENT)
+        .dropWhile(row -> row.segment().equals(after))
+        .limit(limit)
+        .toList();
   }
 
   /** The set of other files, which have no rows but this set's and those of {@code added}. */
