@@ -8,13 +8,13 @@ import dev.keel.broker.topic.locate.SegmentOpener;
 import dev.keel.broker.topic.seal.SegmentSealer;
 import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.SealedSegment;
+import dev.keel.broker.topic.state.SealedSegmentIndex;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.SegmentId;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -137,24 +137,35 @@ public final class RetentionEnforcer {
    * A prefix of the topic's oldest segments, so a segment never goes before one that it follows.
    */
   private List<SealedSegment> expired(Topic topic, List<SealedSegment> oldest, long now) {
-    TopicSettings settings = topic.settings();
-    List<SealedSegment> expired = new ArrayList<>();
-    long bytesAfter = topic.sealedSegments().bytes();
-    for (SealedSegment segment : oldest) {
-      bytesAfter -= segment.bytes();
-      boolean tooOld =
-          limitsAge(topic)
-              && now - segment.sealedByMillis() > settings.retentionMillis()
-              && uptime.nowMillis() - segment.sealedByUptimeMillis() > settings.retentionMillis();
-      boolean overSizeLimit =
-          settings.retentionBytes() != TopicSettings.UNLIMITED
-              && bytesAfter >= settings.retentionBytes();
-      if (!(tooOld || overSizeLimit)) {
-        break;
-      }
-      expired.add(segment);
+    long retentionMillis = topic.settings().retentionMillis();
+    int count = countBeyondSize(topic, oldest);
+    while (count < oldest.size()
+        && limitsAge(topic)
+        && now - oldest.get(count).sealedByMillis() > retentionMillis
+        && uptime.nowMillis() - oldest.get(count).sealedByUptimeMillis() > retentionMillis) {
+      count++;
     }
-    return expired;
+    return oldest.subList(0, count);
+  }
+
+  /** How many of the oldest segments were sealed before all of the newest bytes that must stay. */
+  private static int countBeyondSize(Topic topic, List<SealedSegment> oldest) {
+    long keptBytes = topic.settings().retentionBytes();
+    SealedSegmentIndex sealed = topic.sealedSegments();
+    if (keptBytes == TopicSettings.UNLIMITED || sealed.bytes() <= keptBytes) {
+      return 0;
+    }
+    int low = 0;
+    int high = oldest.size();
+    while (low < high) {
+      int middle = (low + high + 1) / 2;
+      if (sealed.bytesWrittenAfter(middle) >= keptBytes) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
   }
 
   private static boolean limitsAge(Topic topic) {

@@ -3,6 +3,7 @@ package dev.keel.broker.topic.state;
 import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.SegmentId;
@@ -11,8 +12,10 @@ import dev.keel.protocol.topic.TopicName;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -74,17 +77,51 @@ public final class SealedSegmentIndex {
     return found;
   }
 
+  /**
+   * A lower bound on the bytes that were written after the seal of the oldest {@code count}
+   * segments. Other ranges' segments that were sealed later may hold older records, so only those
+   * count that began later.
+   */
+  public long bytesWrittenAfter(int count) {
+    long from = numberBegunAfter(count);
+    long[] bytes = {0};
+    search(
+        summary -> {
+          boolean allLater = summary.lowestNumber() >= from;
+          bytes[0] += allLater ? summary.bytes() : 0;
+          return !allLater && summary.highestNumber() >= from;
+        },
+        each -> bytes[0] += each.id().number() >= from ? each.bytes() : 0);
+    return bytes[0];
+  }
+
+  /**
+   * Segments are numbered as they begin, and one that shares keys with an earlier one began after
+   * that one's seal. {@link Long#MAX_VALUE} if no such pair shows a later beginning.
+   */
+  private long numberBegunAfter(int count) {
+    int[] toSkip = {count - 1};
+    NavigableMap<Long, KeyRange> seen = new TreeMap<>();
+    List<SealedSegment> successor =
+        first(
+            1,
+            summary -> !skips(summary, toSkip),
+            segment -> {
+              if (toSkip[0]-- > 0) {
+                return false;
+              }
+              KeyRange keys = segment.segment().keys();
+              var nearest = seen.lowerEntry(keys.to());
+              seen.put(keys.from(), keys);
+              return nearest != null && nearest.getValue().overlaps(keys);
+            });
+    return successor.isEmpty() ? Long.MAX_VALUE : successor.getFirst().id().number();
+  }
+
   /** The last to be sealed, in the order of their sealing. */
   public List<SealedSegment> newest(int limit) {
     int[] toSkip = {count() - limit};
-    return first(
-        limit,
-        summary -> {
-          boolean skipped = summary.count() <= toSkip[0];
-          toSkip[0] -= skipped ? summary.count() : 0;
-          return !skipped;
-        },
-        segment -> toSkip[0]-- <= 0);
+    return first(limit, summary -> !skips(summary, toSkip), segment -> toSkip[0]-- <= 0);
   }
 
   /** Those that have no date yet, oldest first. */
@@ -208,6 +245,13 @@ public final class SealedSegmentIndex {
   /** The bytes are copied, since they are a slice of the whole snapshot. */
   void restoreRecent(Bytes page) {
     recent = new SegmentPage(topic, Bytes.wrap(page.toArray()));
+  }
+
+  /** Counts a summary's segments as skipped, if all of them are to be. */
+  private static boolean skips(SegmentSummary summary, int[] toSkip) {
+    boolean skipped = summary.count() <= toSkip[0];
+    toSkip[0] -= skipped ? summary.count() : 0;
+    return skipped;
   }
 
   private List<SealedSegment> first(

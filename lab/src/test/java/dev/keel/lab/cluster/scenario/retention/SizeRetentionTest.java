@@ -1,0 +1,49 @@
+package dev.keel.lab.cluster.scenario.retention;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.client.Start;
+import dev.keel.common.TopicSettings;
+import dev.keel.lab.cluster.harness.Incompressible;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.storage.StorageSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a retention by size keeps is the newest records, however many ranges share them. */
+class SizeRetentionTest {
+  private static final String TOPIC = "arrivals";
+  private static final int RECORD_BYTES = 1000;
+  private static final int KEPT = 100;
+
+  private final SimCluster cluster = new SimCluster(1, 3, StorageSettings.DEFAULT);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void theNewestRecordsStayAndOlderOnesGo(int ranges) {
+    cluster.createTopic(
+        TOPIC,
+        TopicSettings.DEFAULT
+            .withMinRanges(ranges)
+            .withRetention(TopicSettings.UNLIMITED, KEPT * RECORD_BYTES));
+    var producer = cluster.client().producer();
+    String padding = Incompressible.text(RECORD_BYTES - 100);
+    List<String> sent = new ArrayList<>();
+    List<String> kept = List.of();
+
+    for (int i = 1; i <= 10 * KEPT; i++) {
+      sent.add(i + padding);
+      cluster.await(producer.send(TOPIC, "ship-" + i, sent.getLast()));
+      if (i > KEPT && i % 25 == 0) {
+        cluster.runFor(Duration.ofSeconds(2));
+        kept = cluster.readValues(TOPIC, Start.EARLIEST);
+        assertThat(kept.containsAll(sent.subList(i - KEPT, i))).as("the newest of %d", i).isTrue();
+      }
+    }
+
+    assertThat(kept.size()).isLessThan(KEPT + 2 * ranges * KEPT / 4 + KEPT / 4);
+  }
+}
