@@ -3,9 +3,12 @@ package dev.keel.lab.architecture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Properties;
 import org.junit.jupiter.api.Test;
 
 /** Keeps the Markdown documents' links, and the journal's index, in step with the files. */
@@ -22,6 +25,19 @@ class DocumentsTest {
     documents.addAll(MarkdownLink.documentsUnder(HOME.resolve("journal")));
 
     assertThat(MarkdownLink.brokenAmong(documents)).isEmpty();
+  }
+
+  /**
+   * The operations guide makes certificates for the seeds' names, and a broker checks its own at
+   * its start.
+   */
+  @Test
+  void theShippedFlagsAdvertiseAHostThatHasACertificate() throws IOException {
+    var flags = new Properties();
+    Path shipped = HOME.resolve("deploy/systemd/broker.conf");
+    flags.load(new StringReader(Files.readString(shipped)));
+
+    assertThat(flags.getProperty("advertise")).isIn(List.of(flags.getProperty("seeds").split(",")));
   }
 
   @Test

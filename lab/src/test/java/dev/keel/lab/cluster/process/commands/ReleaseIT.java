@@ -154,6 +154,8 @@ class ReleaseIT {
             "KEEL_LOG_FORMAT",
             "json"),
         "broker",
+        "--advertise",
+        sandbox.ports().address(2 * index),
         "--config",
         installed.resolve("deploy/systemd/broker.conf").toString());
   }
