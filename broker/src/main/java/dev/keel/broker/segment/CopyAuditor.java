@@ -53,6 +53,9 @@ public final class CopyAuditor {
   /** The end of each copy in the audit that is under way. */
   private final Map<SegmentId, Long> auditing = new LinkedHashMap<>();
 
+  /** The copies whose vnodes need their descriptors, to list them as orphaned tails. */
+  private final Set<SegmentId> neverOpened = new HashSet<>();
+
   private boolean inFlight;
   private boolean onRoster;
 
@@ -155,10 +158,11 @@ public final class CopyAuditor {
     private final List<Asked> batch;
     private final List<SegmentId> copies = List.copyOf(auditing.keySet());
     private final Set<TopicId> unclaimed = new HashSet<>();
-    private final List<Segment> beforeRecovery =
+    private final List<Segment> unheardOf =
         copies.stream()
             .flatMap(copy -> Stream.ofNullable(SegmentDescriptor.decode(store.descriptor(copy))))
-            .filter(context::predatesRecovery)
+            .filter(
+                copy -> neverOpened.remove(copy.segment().id()) || context.predatesRecovery(copy))
             .map(SegmentDescriptor::segment)
             .toList();
     private boolean over;
@@ -177,11 +181,7 @@ public final class CopyAuditor {
                   .router()
                   .call(
                       new FindNeededCopies(
-                          vnode.id(),
-                          context.self(),
-                          copies,
-                          ring.lastHashOf(vnode),
-                          beforeRecovery),
+                          vnode.id(), context.self(), copies, ring.lastHashOf(vnode), unheardOf),
                       REQUEST_TIMEOUT,
                       result -> {
                         if (!over && result instanceof Result.Ok<Needed>(var answer)) {
@@ -194,6 +194,11 @@ public final class CopyAuditor {
 
     private void hear(Needed answer) {
       answer.segments().forEach(auditing::remove);
+      for (SegmentId copy : answer.neverOpened()) {
+        if (neverOpened.add(copy)) {
+          asked.add(new Asked(copy, result -> passIncomplete |= result instanceof Result.Failed));
+        }
+      }
       answer.owned().forEach(unclaimed::remove);
       if (unclaimed.isEmpty()) {
         end(Set.of());

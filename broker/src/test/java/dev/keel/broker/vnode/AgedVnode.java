@@ -115,7 +115,7 @@ final class AgedVnode {
     apply(new TopicCommand.BeginSeal(topic.name(), ids, plan));
     apply(
         new TopicCommand.FinishSeal(
-            topic.name(), ids, ends, plan, placements(plan.successors().size()), List.of(), 0));
+            topic.name(), ids, ends, plan, placements(plan.successors().size()), List.of(), 0, 0));
     apply(new TopicCommand.DateSegments(ids, nowMillis + random.nextInt(1_000), nowMillis));
     ReplicaTaskQueues tasks = state.topics().replicaTasks();
     for (DiskId replica : tasks.replicasWithTasks()) {

@@ -230,7 +230,7 @@ class ProducerBudgetTest {
     assertThat(apply(new TopicCommand.BeginSeal(topic.name(), ids, plan))).isTrue();
     apply(
         new TopicCommand.FinishSeal(
-            topic.name(), ids, List.of(summary), plan, placements, List.of(), 0));
+            topic.name(), ids, List.of(summary), plan, placements, List.of(), 0, 0));
   }
 
   private boolean apply(TopicCommand command) {

@@ -15,11 +15,11 @@ public record RecoveryFence(int count, List<DiskId> disks) {
   public static final RecoveryFence NONE = new RecoveryFence(0, List.of());
 
   /** No counter of a vnode rises by 2^40 in its life. */
-  private static final int COUNTER_BITS = 40;
+  public static final long COUNTER_SPAN = 1L << 40;
 
   /** Where segment numbers, versions and generations go on. All that were used before are lower. */
   public long floor() {
-    return (long) count << COUNTER_BITS;
+    return count * COUNTER_SPAN;
   }
 
   public RecoveryFence next(List<DiskId> lost) {

@@ -1,6 +1,6 @@
 package dev.keel.protocol.segment;
 
-/** Names a segment. A topic numbers its segments in the order of their making. */
+/** Names a segment. A topic numbers its segments in the order of their making, with gaps. */
 public record SegmentId(TopicId topic, long number) implements Comparable<SegmentId> {
   @Override
   public String toString() {

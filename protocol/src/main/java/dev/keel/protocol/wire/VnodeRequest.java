@@ -141,22 +141,20 @@ public sealed interface VnodeRequest<R> extends Request<R>
   /**
    * Asks which of a broker's copies this vnode needs.
    *
-   * @param beforeRecovery those of the copies that are older than a recovery of their vnode, which
-   *     may never have heard of them
+   * @param unheardOf those of the copies that their vnode may never have heard of: it has said so,
+   *     or they are older than its recovery
    */
   @Tag(430)
   record FindNeededCopies(
-      VnodeId vnode,
-      DiskId holder,
-      List<SegmentId> copies,
-      long lastHash,
-      List<Segment> beforeRecovery)
+      VnodeId vnode, DiskId holder, List<SegmentId> copies, long lastHash, List<Segment> unheardOf)
       implements ById<FindNeededCopies.Needed>, BetweenBrokers {
     /**
      * The answer.
      *
      * @param owned those of the copies' topics that are this vnode's, so that no other has a say
+     * @param neverOpened the copies to ask about again as {@code unheardOf}
      */
-    public record Needed(List<SegmentId> segments, List<TopicId> owned) {}
+    public record Needed(
+        List<SegmentId> segments, List<TopicId> owned, List<SegmentId> neverOpened) {}
   }
 }

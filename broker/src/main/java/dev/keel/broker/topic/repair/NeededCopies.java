@@ -43,8 +43,9 @@ public final class NeededCopies {
   private final TopicStateMachine topics;
   private final DiskId holder;
   private final List<SegmentId> copies;
-  private final List<Segment> beforeRecovery;
+  private final List<Segment> unheardOf;
   private final Set<SegmentId> needed = new LinkedHashSet<>();
+  private final Set<SegmentId> neverOpened = new LinkedHashSet<>();
   private final Set<TopicId> owned = new LinkedHashSet<>();
 
   /** The retained segments whose metadata does not name the holder. */
@@ -57,14 +58,14 @@ public final class NeededCopies {
     this.topics = context.topics();
     this.holder = request.holder();
     this.copies = request.copies();
-    this.beforeRecovery = request.beforeRecovery();
+    this.unheardOf = request.unheardOf();
   }
 
   /** Must follow a ReadIndex round. */
   public void find(Callback<Needed> done) {
     Map<TopicId, List<Finding>> tails = new LinkedHashMap<>();
-    for (Segment segment : beforeRecovery) {
-      if (wasMissedByRecovery(segment)) {
+    for (Segment segment : unheardOf) {
+      if (isUnknown(segment)) {
         tails
             .computeIfAbsent(segment.id().topic(), absent -> new ArrayList<>())
             .add(
@@ -85,11 +86,11 @@ public final class NeededCopies {
   }
 
   /** All of such a copy is an orphaned tail, unless retention has passed it. */
-  private boolean wasMissedByRecovery(Segment segment) {
+  private boolean isUnknown(Segment segment) {
     SegmentId id = segment.id();
     Topic topic = topics.find(id.topic());
     return topic != null
-        && id.number() < topics.counterFloor()
+        && mayBeUnknown(topic, id)
         && topics.sealed(id) == null
         && !topics.tails().isHeldBy(holder, id)
         && !topics.replicaTasks().hasPendingTask(holder, id)
@@ -98,6 +99,7 @@ public final class NeededCopies {
 
   private void checkCopies(Callback<Needed> done) {
     copies.forEach(this::checkMetadata);
+    unheardOf.forEach(segment -> neverOpened.remove(segment.id()));
     Map<DiskId, Map<SegmentId, Long>> questions = new LinkedHashMap<>();
     for (SealedSegment segment : unlisted) {
       segment.replicas().stream()
@@ -120,6 +122,9 @@ public final class NeededCopies {
       return;
     }
     owned.add(id.topic());
+    if (!topic.hasEverOpened(id)) {
+      neverOpened.add(id);
+    }
     SealedSegment sealed = topics.sealed(id);
     if (sealed != null && !sealed.replicas().contains(holder)) {
       unlisted.add(sealed);
@@ -132,7 +137,10 @@ public final class NeededCopies {
     }
   }
 
-  /** A recovery has not heard of a segment whose copies were all on lost brokers. */
+  /**
+   * A rollback may have taken back the entry that opened a segment, and a recovery has not heard of
+   * one whose copies were all on lost brokers.
+   */
   private boolean mayBeUnknown(Topic topic, SegmentId id) {
     return !topic.hasEverOpened(id) || id.number() < topics.counterFloor();
   }
@@ -170,7 +178,7 @@ public final class NeededCopies {
             .map(segment -> new TopicCommand.AddReplicas.Addition(segment.id(), holder))
             .toList();
     additions.forEach(addition -> needed.add(addition.segment()));
-    Needed answer = new Needed(List.copyOf(needed), List.copyOf(owned));
+    Needed answer = new Needed(List.copyOf(needed), List.copyOf(owned), List.copyOf(neverOpened));
     if (additions.isEmpty()) {
       done.ok(answer);
     } else {

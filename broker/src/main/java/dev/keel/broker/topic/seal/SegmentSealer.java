@@ -53,6 +53,7 @@ public final class SegmentSealer {
   private final TopicContext context;
   private final SegmentPlacer placer;
   private final Consumer<SegmentId> onSealed;
+  private final NumberGaps numberGaps;
   private final KeyedWaiters<SegmentId> waiters;
   private final Set<SegmentId> beginning = new HashSet<>();
 
@@ -68,6 +69,7 @@ public final class SegmentSealer {
     this.context = context;
     this.placer = placer;
     this.onSealed = onSealed;
+    this.numberGaps = new NumberGaps(context.topics().all(), context.loop().random());
     this.waiters =
         new KeyedWaiters<>(
             context.loop(),
@@ -239,7 +241,8 @@ public final class SegmentSealer {
                 sealJob.plan,
                 placements,
                 kept.stream().flatMap(end -> end.tails().stream()).toList(),
-                RestoreGap.lowestStartAfter(sealJob.ranges, ends, context.loop().random())),
+                RestoreGap.lowestStartAfter(sealJob.ranges, ends, context.loop().random()),
+                numberGaps.lowestNumberOf(sealJob.topic)),
             result -> {
               finishing.remove(sealJob);
               done.complete(result);

@@ -56,6 +56,7 @@ public final class Topic {
   private final NavigableSet<Long> boundaries;
   private final Gaps gaps = new Gaps();
   private final SkippedPositions skipped = new SkippedPositions();
+  private final SkippedSegmentNumbers skippedNumbers = new SkippedSegmentNumbers();
   private final List<SharedFloor> sharedFloors;
   private TopicSettings settings;
   private long settingsVersion;
@@ -140,6 +141,10 @@ public final class Topic {
 
   SkippedPositions skipped() {
     return skipped;
+  }
+
+  SkippedSegmentNumbers skippedNumbers() {
+    return skippedNumbers;
   }
 
   /** Whether a cursor is where no reader has been, but one of another history may have. */
@@ -367,18 +372,30 @@ public final class Topic {
         });
     floor = gaps.expireWith(gone, floor.max(raised));
     skipped.dropBelow(floor);
+    gone.forEach(segment -> skippedNumbers.dropBelow(segment.id().number()));
     return gone;
   }
 
   public boolean hasEverOpened(SegmentId segment) {
-    return segment.number() < nextNumber;
+    return segment.number() < nextNumber && !skippedNumbers.include(segment.number());
   }
 
-  /** The lowest number among the segments that the topic still has. */
+  public long nextNumber() {
+    return nextNumber;
+  }
+
+  void skipNumbersBelow(long lowest) {
+    if (nextNumber < lowest) {
+      skippedNumbers.add(new SkippedSegmentNumbers.Skip(nextNumber, lowest));
+      nextNumber = lowest;
+    }
+  }
+
+  /** The lowest number among the segments that the topic still has, or another history may. */
   long lowestNumber() {
     return ranges.values().stream()
         .mapToLong(range -> range.id().number())
-        .reduce(sealedSegments.lowestNumber(), Math::min);
+        .reduce(Math.min(sealedSegments.lowestNumber(), skippedNumbers.lowest()), Math::min);
   }
 
   /** Every disk that keeps one of its segments. */
@@ -410,6 +427,7 @@ public final class Topic {
     sealedSegments.save(name, out);
     gaps.all().forEach(gap -> out.accept(new TopicSnapshotItem.Lost(name, gap)));
     skipped.forEach(skip -> out.accept(new TopicSnapshotItem.Skipped(name, skip)));
+    skippedNumbers.forEach(skip -> out.accept(new TopicSnapshotItem.Unnumbered(name, skip)));
     if (mustBeDeleted) {
       out.accept(new TopicSnapshotItem.MustBeDeleted(name));
     }

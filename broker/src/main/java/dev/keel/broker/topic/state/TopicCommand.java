@@ -63,6 +63,7 @@ public sealed interface TopicCommand {
    * topic.
    *
    * @param lowestStart the successors begin here, if that is beyond the ends
+   * @param lowestNumber they are numbered from here, if that is beyond the topic's last number
    */
   @Tag(4)
   record FinishSeal(
@@ -72,7 +73,8 @@ public sealed interface TopicCommand {
       SealPlan plan,
       List<Placement> placements,
       List<PossibleTail> tails,
-      long lowestStart)
+      long lowestStart,
+      long lowestNumber)
       implements TopicCommand {}
 
   /** Grants a claim of a name. The {@code incarnation} is used if the name is new. */

@@ -53,6 +53,10 @@ public sealed interface TopicSnapshotItem {
   @Tag(30)
   record Skipped(TopicName topic, SkippedPositions.Skip skip) implements TopicSnapshotItem {}
 
+  @Tag(180)
+  record Unnumbered(TopicName topic, SkippedSegmentNumbers.Skip skip)
+      implements TopicSnapshotItem {}
+
   @Tag(10)
   record MustBeDeleted(TopicName topic) implements TopicSnapshotItem {}
 

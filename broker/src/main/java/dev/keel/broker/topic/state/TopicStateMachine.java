@@ -384,6 +384,7 @@ public final class TopicStateMachine {
     if (plan.successors().size() != ending.size()) {
       topic.noteLayoutChange(++layoutVersion, plan.successors().size() > ending.size());
     }
+    topic.skipNumbersBelow(finish.lowestNumber());
     topic.open(plan, finish.placements(), start, notBeforeMillis, predecessors);
     producers.sealed(topic);
     return APPLIED;
@@ -564,6 +565,8 @@ public final class TopicStateMachine {
           requireNonNull(byName.get(topic)).gaps().add(gap);
       case TopicSnapshotItem.Skipped(var topic, var skip) ->
           requireNonNull(byName.get(topic)).skipped().add(skip);
+      case TopicSnapshotItem.Unnumbered(var topic, var skip) ->
+          requireNonNull(byName.get(topic)).skippedNumbers().add(skip);
       case TopicSnapshotItem.MustBeDeleted(TopicName topic) ->
           requireNonNull(byName.get(topic)).markForDeletion();
       case TopicSnapshotItem.Owned(TopicName topic, String owner) ->

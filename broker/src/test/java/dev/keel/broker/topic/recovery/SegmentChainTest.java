@@ -144,7 +144,7 @@ class SegmentChainTest {
     apply(new TopicCommand.BeginSeal(NAME, first, roll));
     apply(
         new TopicCommand.FinishSeal(
-            NAME, first, List.of(summary(end)), roll, List.of(PLACEMENT), List.of(), 0));
+            NAME, first, List.of(summary(end)), roll, List.of(PLACEMENT), List.of(), 0, 0));
   }
 
   private void found(long number, long start, @Nullable Predecessor before, long... ends) {

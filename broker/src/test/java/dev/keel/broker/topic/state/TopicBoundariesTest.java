@@ -80,6 +80,7 @@ class TopicBoundariesTest {
             plan,
             Collections.nCopies(plan.successors().size(), PLACEMENT),
             List.of(),
+            0,
             0);
     return topics.apply(new TopicCommand.BeginSeal(ARRIVALS, ending, plan)) instanceof Result.Ok
         && topics.apply(finish) instanceof Result.Ok;

@@ -99,6 +99,7 @@ class TopicStateMachineTest {
             split,
             List.of(PLACEMENT, PLACEMENT),
             List.of(),
+            0,
             0));
 
     assertStale(new TopicCommand.Expire(ID, BRIEF, first, StepFunction.flat(5), 1));
@@ -115,7 +116,7 @@ class TopicStateMachineTest {
       apply(begin(ending, ROLL));
       apply(
           new TopicCommand.FinishSeal(
-              ARRIVALS, ending, List.of(summary), ROLL, List.of(PLACEMENT), List.of(), 0));
+              ARRIVALS, ending, List.of(summary), ROLL, List.of(PLACEMENT), List.of(), 0, 0));
     }
 
     assertThat(active().notBeforeMillis()).isEqualTo(2000);
@@ -147,6 +148,7 @@ class TopicStateMachineTest {
         ROLL,
         List.of(PLACEMENT),
         List.of(new PossibleTail(first.getFirst(), PLACEMENT.writer(), end, List.of())),
+        0,
         0);
   }
 

@@ -1,7 +1,9 @@
 package dev.keel.lab.cluster.scenario.disks;
 
+import static dev.keel.lab.cluster.harness.SimCluster.valuesOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.Start;
 import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
@@ -9,7 +11,6 @@ import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.simulator.Drive;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -26,7 +27,6 @@ class ReusedSegmentNumberTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 180, with = "a batch begins at the end of its copy")
   void ifItTookBackTheOpeningOfASegmentToo() {
     rollBackAndReturn(this::roll);
   }
@@ -53,6 +53,11 @@ class ReusedSegmentNumberTest {
     cluster.runFor(Duration.ofMinutes(1));
 
     assertThat(witness.machine().isRunning()).as("the witness runs").isTrue();
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1", "a4", "a5");
+    var tails = cluster.awaitStatus(ClusterStatus::isServing).orphanedTails();
+    assertThat(tails).as("orphaned tails").hasSize(1);
+    var orphans = cluster.admin().readOrphans(tails.getFirst(), tails.getFirst().from());
+    assertThat(valuesOf(cluster.await(orphans))).containsExactly("a2", "a3");
   }
 
   private void roll() {
