@@ -140,6 +140,7 @@ public final class BrokerNode {
                   identity.disk(),
                   settings.id(),
                   watermarkTracker.controlWatermarks(),
+                  watermarkTracker::saveOnControlLoop,
                   membership,
                   storage.raftLogs(),
                   settings.metadata(),

@@ -15,6 +15,7 @@ import dev.keel.broker.monitoring.BrokerMetrics;
 import dev.keel.broker.monitoring.PeerEventLog;
 import dev.keel.broker.monitoring.VnodeEventLog;
 import dev.keel.broker.raft.RaftHost;
+import dev.keel.broker.raft.api.WatermarkStore;
 import dev.keel.broker.root.RootRecovery;
 import dev.keel.broker.root.RootReplica;
 import dev.keel.broker.root.RootWitness;
@@ -97,6 +98,7 @@ final class ControlPlane implements RpcHandler {
       DiskId self,
       BrokerId brokerName,
       WatermarkExchange watermarks,
+      WatermarkStore watermarkStore,
       Membership membership,
       RaftLogStore raftLogs,
       MetadataSettings metadata,
@@ -119,6 +121,7 @@ final class ControlPlane implements RpcHandler {
             loop,
             self,
             raftLogs,
+            watermarkStore,
             (to, group, message) ->
                 peers.tell(
                     to, new Notice.Raft(group, message, Era.of(view().map().epoch()).value())),

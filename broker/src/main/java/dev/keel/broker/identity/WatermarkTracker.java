@@ -30,6 +30,8 @@ public final class WatermarkTracker implements DurableWatermarks {
   /** A loop that talks to peers, and how far it knows the journal to be flushed. */
   public record LoopProgress(Loop loop, LongSupplier journalUnits) {}
 
+  private record Waiter(Loop loop, Callback<Done> done) {}
+
   private final WatermarkFiles files;
   private final Loop diskLoop;
   private final Loop loop;
@@ -37,7 +39,7 @@ public final class WatermarkTracker implements DurableWatermarks {
   private final LoopWatermarkExchange onControl;
   private final LoopWatermarkExchange onData;
   private final PeerWatermarks peerWatermarks = new PeerWatermarks();
-  private final List<Callback<Done>> awaitingSave = new ArrayList<>();
+  private final List<Waiter> awaitingSave = new ArrayList<>();
   private long collections;
   private boolean publishing;
   private boolean unsaved;
@@ -91,9 +93,16 @@ public final class WatermarkTracker implements DurableWatermarks {
     handOver(
         () -> {
           relayed.forEach(this::remember);
-          awaitingSave.add(done);
+          awaitingSave.add(new Waiter(data.loop(), done));
           save();
         });
+  }
+
+  /** Flushes all that the control loop has received so far. It fails if the disk is full. */
+  public void saveOnControlLoop(Callback<Done> done) {
+    onControl.takeReceived().forEach(this::remember);
+    awaitingSave.add(new Waiter(loop, done));
+    save();
   }
 
   private void tick() {
@@ -135,7 +144,7 @@ public final class WatermarkTracker implements DurableWatermarks {
     if (saving) {
       return;
     }
-    List<Callback<Done>> served = List.copyOf(awaitingSave);
+    List<Waiter> served = List.copyOf(awaitingSave);
     awaitingSave.clear();
     if (!unsaved) {
       answer(served, true);
@@ -159,13 +168,11 @@ public final class WatermarkTracker implements DurableWatermarks {
         });
   }
 
-  private void answer(List<Callback<Done>> served, boolean saved) {
-    if (!served.isEmpty()) {
-      Result<Done> result =
-          saved
-              ? Result.ok(Done.DONE)
-              : Result.refused(ErrorCode.DISK_FULL, "The broker's disk is full.");
-      data.loop().execute(() -> served.forEach(done -> done.complete(result)));
-    }
+  private static void answer(List<Waiter> served, boolean saved) {
+    Result<Done> result =
+        saved
+            ? Result.ok(Done.DONE)
+            : Result.refused(ErrorCode.DISK_FULL, "The broker's disk is full.");
+    served.forEach(waiter -> waiter.loop().execute(() -> waiter.done().complete(result)));
   }
 }

@@ -7,6 +7,7 @@ import dev.keel.broker.raft.api.LogEnd;
 import dev.keel.broker.raft.api.RaftTransport;
 import dev.keel.broker.raft.api.RoleListener;
 import dev.keel.broker.raft.api.StateMachine;
+import dev.keel.broker.raft.api.WatermarkStore;
 import dev.keel.broker.raft.context.PauseExcludingClock;
 import dev.keel.broker.raft.context.RaftContext;
 import dev.keel.broker.raft.context.ReplicaSetView;
@@ -68,6 +69,7 @@ public final class RaftHost {
       Loop control,
       DiskId self,
       RaftLogStore raftLogs,
+      WatermarkStore watermarks,
       RaftTransport transport,
       Predicate<DiskId> isFit,
       Predicate<DiskId> isSlow,
@@ -78,6 +80,7 @@ public final class RaftHost {
             control,
             new PauseExcludingClock(control, timeoutDoublings),
             raftLogs,
+            watermarks,
             transport,
             isFit,
             isSlow,

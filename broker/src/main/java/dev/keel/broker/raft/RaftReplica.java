@@ -11,6 +11,7 @@ import dev.keel.broker.raft.log.RaftLogRecovery;
 import dev.keel.broker.raft.log.UnflushedWrites;
 import dev.keel.broker.raft.message.RaftEnvelope;
 import dev.keel.broker.raft.message.RaftRpc;
+import dev.keel.broker.raft.node.CommitWitnesses;
 import dev.keel.broker.raft.node.ElectionPriority;
 import dev.keel.broker.raft.node.EmptyAppendFilter;
 import dev.keel.broker.raft.node.EntryApplier;
@@ -42,6 +43,7 @@ final class RaftReplica<C, R> {
   private final Deferred endOfTurn;
   private final MicroRaftNode node;
   private final FlushBarrier flushBarrier;
+  private final CommitWitnesses witnesses;
   private final ElectionPriority electionPriority;
   private final EmptyAppendFilter emptyAppendFilter;
   private @Nullable LeaderHint announced;
@@ -68,6 +70,7 @@ final class RaftReplica<C, R> {
             new EntryApplier<>(codec, machine, context.minBytesBetweenSnapshots()),
             endOfTurn);
     this.flushBarrier = new FlushBarrier(context, replicaSetView, unflushed, node);
+    this.witnesses = new CommitWitnesses(context, node, flushBarrier);
     this.electionPriority = new ElectionPriority(replicaSetView, context.clock(), node);
     this.emptyAppendFilter = new EmptyAppendFilter(context.clock());
     node.start();
@@ -98,7 +101,11 @@ final class RaftReplica<C, R> {
       if (leaderState != null) {
         leaderState.onMessage(from, envelope.message());
       }
-      flushBarrier.deliver(from, envelope.message());
+      switch (envelope.message()) {
+        case RaftRpc.SaveWatermarks request -> witnesses.onRequest(from, request);
+        case RaftRpc.WatermarksSaved saved -> witnesses.onSaved(from, saved);
+        default -> flushBarrier.deliver(from, envelope.message());
+      }
     }
   }
 
@@ -122,6 +129,7 @@ final class RaftReplica<C, R> {
 
   void stop() {
     stopped = true;
+    witnesses.stop();
     node.stop();
     resign();
     listener.leaderIs(null);
@@ -154,6 +162,7 @@ final class RaftReplica<C, R> {
 
   /** Says whether this replica has now begun a non-urgent leadership transfer. */
   boolean tick(boolean mayBegin) {
+    witnesses.tick();
     if (leaderState == null || !leaderState.isCurrent() || !leaderState.tick(mayBegin)) {
       return false;
     }
@@ -175,6 +184,7 @@ final class RaftReplica<C, R> {
       leaderState.advance();
     }
     node.drainOutbox(this::send);
+    witnesses.advance();
   }
 
   private void answerOrResign() {

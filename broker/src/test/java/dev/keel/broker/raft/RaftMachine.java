@@ -3,6 +3,7 @@ package dev.keel.broker.raft;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.limits.MetadataSettings;
+import dev.keel.common.Done;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.VnodeId;
@@ -51,6 +52,7 @@ final class RaftMachine {
             loop,
             disk,
             raftLogs,
+            done -> loop.execute(() -> done.ok(Done.DONE)),
             (to, group, bytes) -> transport.send(disk, to, group, bytes),
             transport::isFit,
             transport::isSlow,

@@ -1,6 +1,7 @@
 package dev.keel.broker.raft.context;
 
 import dev.keel.broker.raft.api.RaftTransport;
+import dev.keel.broker.raft.api.WatermarkStore;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.RaftLogStore;
@@ -16,6 +17,7 @@ public record RaftContext(
     Loop loop,
     PauseExcludingClock clock,
     RaftLogStore raftLogs,
+    WatermarkStore watermarks,
     RaftTransport transport,
     Predicate<DiskId> isFit,
     Predicate<DiskId> isSlow,

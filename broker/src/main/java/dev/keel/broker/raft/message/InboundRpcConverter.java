@@ -106,7 +106,13 @@ public final class InboundRpcConverter {
               .setLastLogIndex(m.lastIndex())
               .setLastLogTerm(m.lastTerm())
               .build();
+      case RaftRpc.SaveWatermarks m -> throw notForMicroRaft(m);
+      case RaftRpc.WatermarksSaved m -> throw notForMicroRaft(m);
     };
+  }
+
+  private static IllegalArgumentException notForMicroRaft(RaftRpc message) {
+    return new IllegalArgumentException("MicroRaft has no such message: " + message);
   }
 
   private static RaftMessage snapshot(

@@ -64,4 +64,11 @@ public sealed interface RaftRpc {
 
   @Tag(10)
   record TimeoutNow(int term, long lastIndex, int lastTerm) implements RaftRpc {}
+
+  /** Has a follower flush the leader's watermark, which covers the log up to {@code index}. */
+  @Tag(11)
+  record SaveWatermarks(long term, long index) implements RaftRpc {}
+
+  @Tag(12)
+  record WatermarksSaved(long term, long index) implements RaftRpc {}
 }

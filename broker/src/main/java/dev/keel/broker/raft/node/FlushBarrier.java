@@ -73,7 +73,7 @@ public final class FlushBarrier {
     unflushed.hold(Long.MAX_VALUE, () -> transmit(to, message));
   }
 
-  private void transmit(ReplicaIncarnation to, RaftRpc message) {
+  void transmit(ReplicaIncarnation to, RaftRpc message) {
     RaftEnvelope envelope = new RaftEnvelope(replicaSetView.self().since(), to.since(), message);
     context
         .transport()

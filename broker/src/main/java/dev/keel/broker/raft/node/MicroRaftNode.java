@@ -41,6 +41,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -153,6 +154,22 @@ public final class MicroRaftNode {
 
   public CompletableFuture<?> transferTo(ReplicaIncarnation target) {
     return processed(raft.transferLeadership(new ReplicaEndpoint(target)));
+  }
+
+  /** A follower counts toward a commit only up to its limit. */
+  void limitCommits(ToLongFunction<ReplicaIncarnation> limit) {
+    raft.limitCommits(follower -> limit.applyAsLong(ReplicaEndpoint.incarnationOf(follower)));
+  }
+
+  /** After a limit has risen. */
+  void tryToCommit() {
+    executor.execute(
+        () -> {
+          if (leads(term())) {
+            raft.tryAdvanceCommitIndex();
+          }
+        });
+    process();
   }
 
   void stepDown() {

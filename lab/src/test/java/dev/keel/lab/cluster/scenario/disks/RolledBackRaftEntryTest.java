@@ -7,7 +7,6 @@ import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.simulator.Drive;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,7 +25,6 @@ class RolledBackRaftEntryTest {
    */
   @ParameterizedTest
   @ValueSource(ints = {2_000, 0})
-  @ExpectedToFail(bug = 109, with = "the created topic", cases = 2)
   void theEntryIsKeptThoughTheLeaderCrashedAtOnce(int millisToLive) {
     cluster.createTopic("other");
     SimBroker leader = cluster.leaderFor("arrivals");
