@@ -159,10 +159,12 @@ final class FollowerQuorum {
   /**
    * How far records may be acknowledged, and at least {@code known}. One restored disk cannot take
    * a record that all have flushed. It can take one that only two have, so each of those must have
-   * the other's watermark on disk, which proves the rollback.
+   * the other's watermark on disk, which proves the rollback. The vnode must also have {@code
+   * confirmed} that it is older than any revival from the third.
    */
-  long committable(long known) {
-    return onMajority(replica -> replica.witnessed, Math.max(known, flushedEverywhere()));
+  long committable(long known, long confirmed) {
+    return onMajority(
+        replica -> Math.min(replica.witnessed, confirmed), Math.max(known, flushedEverywhere()));
   }
 
   /** Has the holders of the records between these positions flush each other's watermarks. */

@@ -53,6 +53,7 @@ final class SegmentWriter implements SegmentTail {
   private final ProducerDeduplicator deduplicator;
   private final LoadMeter meter = new LoadMeter();
   private final FollowerQuorum quorum;
+  private final RevivalCheck revivalCheck;
   private final Deque<PendingAck> pendingAcks = new ArrayDeque<>(2);
   private final Deque<Batch> unannounced = new ArrayDeque<>(2);
   private final TailListeners tailListeners = new TailListeners();
@@ -89,6 +90,7 @@ final class SegmentWriter implements SegmentTail {
     this.announced = end;
     this.lastTimestampMillis = open.notBeforeMillis();
     this.quorum = new FollowerQuorum(this, owner, context.peers(), segment.placement());
+    this.revivalCheck = new RevivalCheck(context, this);
   }
 
   Segment segment() {
@@ -242,7 +244,7 @@ final class SegmentWriter implements SegmentTail {
     }
     long flushedBefore = flushedOnMajority;
     flushedOnMajority = quorum.flushedOnMajority(flushedOnMajority);
-    committed = quorum.committable(committed);
+    committed = quorum.committable(committed, revivalCheck.confirmed());
     while (!pendingAcks.isEmpty() && pendingAcks.getFirst().end() <= committed) {
       completeAck(pendingAcks.removeFirst(), Result.ok(Done.DONE));
     }
@@ -254,6 +256,7 @@ final class SegmentWriter implements SegmentTail {
     boolean awaitsAll = !closed && quorum.allAcceptAppends();
     if (!closed && committed < flushedOnMajority && (!awaitsAll || isOneLate())) {
       quorum.witness(committed, flushedOnMajority);
+      revivalCheck.confirm(flushedOnMajority);
     }
     announce(
         awaitsAll && !tailListeners.isEmpty()

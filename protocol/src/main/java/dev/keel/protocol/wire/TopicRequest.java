@@ -123,6 +123,11 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   record ReplaceFollower(TopicName topic, SegmentId segment, DiskId dropped)
       implements TopicRequest<Placement>, BetweenBrokers {}
 
+  /** A writer asks whether its segment may go on. It fails with {@code CONFLICT} if not. */
+  @Tag(248)
+  record ConfirmActive(TopicName topic, SegmentId segment)
+      implements TopicRequest<Done>, BetweenBrokers {}
+
   /**
    * Asks which segments come next for the keys and positions of {@code from}.
    *

@@ -290,6 +290,8 @@ public final class TopicLeader {
       case TopicRequest.MoveWriter move -> moveWriter(move, move.replyTo(done));
       case ReplaceFollower replaceFollower ->
           followerReplacement.chooseReplacement(replaceFollower, replaceFollower.replyTo(done));
+      case TopicRequest.ConfirmActive ask ->
+          revival.confirmActive(ask.segment(), ask.replyTo(done));
       case ReadOrphans read -> orphans.read(read, read.replyTo(done));
       case TopicRequest.FindResent find ->
           withTopic(

@@ -68,6 +68,16 @@ public final class OfflineRangeRevival {
             }));
   }
 
+  /** Must follow a ReadIndex round. A seal that is no revival waits for its writer or fences it. */
+  public void confirmActive(SegmentId segment, Callback<Done> done) {
+    Topic topic = context.topics().find(segment.topic());
+    if (topic != null && topic.rangeOf(segment).filter(range -> !range.reviving()).isPresent()) {
+      done.ok(Done.DONE);
+    } else {
+      done.refuse(ErrorCode.CONFLICT, "The segment has ended.");
+    }
+  }
+
   public void revive(Topic topic, List<OfflineRange> named, Callback<Revival> done) {
     List<ActiveRange> active =
         named.stream()

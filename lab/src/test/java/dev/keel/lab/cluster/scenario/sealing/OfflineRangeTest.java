@@ -32,7 +32,6 @@ import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -257,7 +256,6 @@ class OfflineRangeTest {
   /** A suspended machine's clocks stand still. Its time of day may be set right as it wakes. */
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "true, true"})
-  @ExpectedToFail(bug = 148, with = "acknowledged", cases = 2)
   void aWriterThatWasOnlyFrozenAcknowledgesNothingWhenItWakes(boolean suspended, boolean setRight) {
     cluster.publish(topic, "a1");
     RawClient stale = new RawClient(cluster);
