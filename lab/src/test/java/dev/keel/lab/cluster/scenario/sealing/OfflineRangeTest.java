@@ -340,6 +340,8 @@ class OfflineRangeTest {
     assertThat(waiting).isNotDone();
     SimBroker leader = cluster.leaderFor(topic);
     SimClient caller = cluster.newClient();
+    // A new client may try a dead broker first, and would then not be heard in time.
+    cluster.await(caller.keel().clusterAdmin().describeTopic(topic));
 
     var unused = caller.keel().clusterAdmin().deleteTopic(topic);
     cluster.runFor(Duration.ofMillis(30));
