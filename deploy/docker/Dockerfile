@@ -2,7 +2,8 @@
 # A broker starts only with TLS and access tokens (docs/security.md), or else with KEEL_INSECURE=true.
 FROM eclipse-temurin:25-jre
 
-RUN useradd --system --uid 7400 keel && install -d -o keel /var/lib/keel
+RUN useradd --system --uid 7400 keel && install -d -o keel /var/lib/keel /var/cache/keel
+ENV XDG_CACHE_HOME=/var/cache
 COPY bin /opt/keel/bin
 COPY lib /opt/keel/lib
 

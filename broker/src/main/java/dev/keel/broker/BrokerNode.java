@@ -8,6 +8,8 @@ import dev.keel.broker.identity.DataDirectory;
 import dev.keel.broker.identity.DirectoryStamp;
 import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.broker.identity.DiskQuarantinedException;
+import dev.keel.broker.identity.LocalDisk;
+import dev.keel.broker.identity.OffVolumeWatermark;
 import dev.keel.broker.identity.WatermarkTracker;
 import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.liveness.health.DataLoopStatus;
@@ -96,10 +98,12 @@ public final class BrokerNode {
     DiskIdentity identity = directory.identity();
     healthMonitor =
         new HealthMonitor(host.newLoop("health"), identity.disk(), this::announceCondition);
+    var offVolume = new OffVolumeWatermark(host, identity);
     var watermarkTracker =
         new WatermarkTracker(
             identity,
             disk,
+            offVolume,
             diskLoop,
             new WatermarkTracker.LoopProgress(controlLoop, storage.raftLogs()::journalUnits),
             new WatermarkTracker.LoopProgress(dataLoop, storage.segments()::journalUnits));
@@ -111,8 +115,8 @@ public final class BrokerNode {
             settings.zone(),
             settings.kafka());
     var localDisk =
-        new Membership.LocalDisk(
-            identity, disk, diskLoop, watermarkTracker, new DirectoryStamp(disk));
+        new LocalDisk(
+            identity, disk, diskLoop, watermarkTracker, new DirectoryStamp(disk), offVolume);
 
     var proof = new MajorityProof();
     authenticator.doubtTokensWhen(() -> whyTokensAreInDoubt(proof));

@@ -13,4 +13,6 @@ public interface Host {
   Loop newLoop(String name);
 
   Network network();
+
+  MachineFile machineFile(String name);
 }

@@ -37,8 +37,14 @@ public final class Drive {
     return new Copy(copyOf(disk.files()));
   }
 
-  /** Kills the process, if there is one, and puts an earlier copy in the disk's place. */
+  /** Does as {@link #restoreVolume}, and leaves no later trace elsewhere on the machine. */
   public void restore(Copy copy) {
+    restoreVolume(copy);
+    machine.files().loseAll();
+  }
+
+  /** Kills the process, if there is one, and puts an earlier copy in the disk's place. */
+  public void restoreVolume(Copy copy) {
     machine.kill();
     disk.replaceAll(copyOf(copy.files));
   }

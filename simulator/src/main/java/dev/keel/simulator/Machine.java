@@ -21,6 +21,7 @@ public final class Machine {
   private final SimulatedDisk disk;
   private final Drive drive;
   private final Clock clock;
+  private final MachineFiles files = new MachineFiles();
   private @Nullable SimulatedHost process;
   private @Nullable Consumer<RuntimeException> crashListener;
   private long maxTaskNanos;
@@ -89,6 +90,7 @@ public final class Machine {
     endProcess();
     card.powerOff();
     disk.losePower();
+    files.loseAll();
   }
 
   /** Kills the process, if there is one, and empties the disk. */
@@ -196,6 +198,10 @@ public final class Machine {
             listener.accept(cause);
           }
         });
+  }
+
+  MachineFiles files() {
+    return files;
   }
 
   NetworkCard card() {

@@ -11,8 +11,8 @@ import dev.keel.broker.cluster.bootstrap.StartupRollbackCheck;
 import dev.keel.broker.cluster.map.ClusterMapStore;
 import dev.keel.broker.cluster.map.RootCommand;
 import dev.keel.broker.cluster.map.RootState;
-import dev.keel.broker.identity.DirectoryStamp;
 import dev.keel.broker.identity.DiskIdentity;
+import dev.keel.broker.identity.LocalDisk;
 import dev.keel.broker.identity.WatermarkTracker;
 import dev.keel.broker.liveness.IsolationDetector;
 import dev.keel.broker.liveness.MajorityProof;
@@ -60,7 +60,6 @@ import dev.keel.protocol.wire.ClusterRequest.Probe;
 import dev.keel.protocol.wire.ClusterRequest.PullMap;
 import dev.keel.protocol.wire.ClusterRequest.Register;
 import dev.keel.protocol.wire.ClusterRequest.View;
-import dev.keel.runtime.Disk;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
@@ -104,18 +103,6 @@ public final class Membership {
       List<Address> seeds,
       @Nullable Zone zone,
       @Nullable KafkaEndpoint kafka) {}
-
-  /**
-   * This broker's disk.
-   *
-   * @param diskLoop may block, to save the map to {@code disk}
-   */
-  public record LocalDisk(
-      DiskIdentity identity,
-      Disk disk,
-      Loop diskLoop,
-      WatermarkTracker watermarkTracker,
-      DirectoryStamp stamp) {}
 
   private final DiskIdentity identity;
   private final WatermarkTracker watermarkTracker;
@@ -189,12 +176,11 @@ public final class Membership {
     copyCheck =
         new RunningCopyCheck(loop, members.self().broker(), rosterPeers, gossipMessenger, calls);
     witness = new RollbackWitness(watermarkTracker, mapStore);
-    var stamp = localDisk.stamp();
     rollbackCheck =
         new StartupRollbackCheck(
             loop,
             identity,
-            stamp.isCopy(),
+            localDisk.doubts(),
             members,
             rosterPeers,
             witness,
@@ -220,7 +206,7 @@ public final class Membership {
     minorityDetector.onChange(() -> declare(declared));
     minorityDetector.onChange(() -> sampler.runRound(minorityDetector.inMinority()));
     rollbackCheck.whenPassed(watermarkTracker::beginPublishing);
-    rollbackCheck.whenPassed(() -> localDisk.diskLoop().execute(stamp::renew));
+    rollbackCheck.whenPassed(() -> localDisk.diskLoop().execute(localDisk.stamp()::renew));
     copyCheck.run(identity.map(), Callback.of(passed -> beginToGossip(loop), onMustStop));
   }
 

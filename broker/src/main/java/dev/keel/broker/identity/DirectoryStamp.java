@@ -9,7 +9,8 @@ import dev.keel.storage.journal.FlushWatermarkFile;
 
 /**
  * Tells a data directory whose files have been copied, as by a restore, from one that was only
- * restarted. A snapshot of the whole volume it cannot tell. Every call blocks.
+ * restarted. A snapshot of the whole volume takes the {@link OffVolumeWatermark}. Every call
+ * blocks.
  */
 public final class DirectoryStamp {
   /** Without this file, a directory is taken to be the original. */

@@ -7,6 +7,8 @@ import dev.keel.broker.cluster.map.RootCommand;
 import dev.keel.broker.identity.DataDirectory;
 import dev.keel.broker.identity.DirectoryStamp;
 import dev.keel.broker.identity.DiskIdentity;
+import dev.keel.broker.identity.LocalDisk;
+import dev.keel.broker.identity.OffVolumeWatermark;
 import dev.keel.broker.identity.WatermarkTracker;
 import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.raft.api.Leadership;
@@ -74,7 +76,9 @@ final class MembershipNode {
     DiskIdentity identity = directory.identity();
     Loop diskLoop = host.newLoop("disk");
     var talker = new WatermarkTracker.LoopProgress(loop, () -> 0);
-    var watermarkTracker = new WatermarkTracker(identity, machine.disk(), diskLoop, talker, talker);
+    var offVolume = new OffVolumeWatermark(host, identity);
+    var watermarkTracker =
+        new WatermarkTracker(identity, machine.disk(), offVolume, diskLoop, talker, talker);
     var addresses =
         new Membership.Addresses(
             address, http(), Stream.of(seeds).map(MembershipNode::address).toList(), null, null);
@@ -82,12 +86,13 @@ final class MembershipNode {
         new Membership(
             loop,
             host.network(),
-            new Membership.LocalDisk(
+            new LocalDisk(
                 identity,
                 machine.disk(),
                 diskLoop,
                 watermarkTracker,
-                new DirectoryStamp(machine.disk())),
+                new DirectoryStamp(machine.disk()),
+                offVolume),
             addresses,
             VersionRange.FEATURE_LEVELS,
             new AccessListStore(Authenticator.disabled(), loop, machine.disk(), diskLoop),

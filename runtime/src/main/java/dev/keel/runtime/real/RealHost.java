@@ -3,6 +3,7 @@ package dev.keel.runtime.real;
 import dev.keel.protocol.Invariant;
 import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
+import dev.keel.runtime.MachineFile;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.real.tls.TlsContext;
 import java.time.Duration;
@@ -84,6 +85,11 @@ public final class RealHost implements Host, AutoCloseable {
   @Override
   public Network network() {
     return network;
+  }
+
+  @Override
+  public MachineFile machineFile(String name) {
+    return new CacheFile(CacheFile.defaultDirectory(), name);
   }
 
   /**

@@ -2,7 +2,6 @@ package dev.keel.broker.cluster.bootstrap;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.broker.identity.DirectoryStamp;
 import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.broker.liveness.RosterPeers;
 import dev.keel.broker.liveness.gossip.MemberList;
@@ -71,7 +70,7 @@ public final class StartupRollbackCheck {
 
   private final Loop loop;
   private final DiskIdentity identity;
-  private final boolean isCopy;
+  private final List<String> doubts;
   private final MemberList members;
   private final RosterPeers rosterPeers;
   private final RollbackWitness witness;
@@ -92,10 +91,11 @@ public final class StartupRollbackCheck {
   private @Nullable Long lastRemovalNanos;
   private List<BrokerId> loggedWitnesses = List.of();
 
+  /** {@code doubts} are the signs that the directory is a copy, for the log. */
   public StartupRollbackCheck(
       Loop loop,
       DiskIdentity identity,
-      boolean isCopy,
+      List<String> doubts,
       MemberList members,
       RosterPeers rosterPeers,
       RollbackWitness witness,
@@ -104,7 +104,7 @@ public final class StartupRollbackCheck {
       Consumer<Failure> onMustStop) {
     this.loop = loop;
     this.identity = identity;
-    this.isCopy = isCopy;
+    this.doubts = doubts;
     this.members = members;
     this.rosterPeers = rosterPeers;
     this.witness = witness;
@@ -304,7 +304,7 @@ public final class StartupRollbackCheck {
    * roster only when all that it held has been rebuilt, which needs no word of this disk.
    */
   private boolean awaitsWitnesses() {
-    if (!isCopy) {
+    if (doubts.isEmpty()) {
       return false;
     }
     List<BrokerId> absent =
@@ -315,9 +315,9 @@ public final class StartupRollbackCheck {
     if (!absent.isEmpty() && !absent.equals(loggedWitnesses)) {
       loggedWitnesses = absent;
       LOG.warn(
-          "The files of this data directory have been copied, or given an owner, mode or label, so it waits for brokers {} to say whether it is an old copy. Start them; for one whose disk is gone for good, start an empty broker with its id. Or, if you are sure that this directory is the latest, delete its file '{}' and restart.",
+          "This data directory waits for brokers {} to say whether it is an old copy. Start them; for one whose disk is gone for good, start an empty broker with its id. {}",
           absent,
-          DirectoryStamp.FILE);
+          String.join(" ", doubts));
     }
     return !absent.isEmpty();
   }

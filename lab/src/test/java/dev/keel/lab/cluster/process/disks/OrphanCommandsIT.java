@@ -55,8 +55,9 @@ class OrphanCommandsIT {
     cluster.kill(0);
     Folders.delete(restored);
     Folders.copy(backup, restored);
-    // A snapshot of the volume would not be known for a copy either.
+    // A snapshot of the whole machine would not be known for a copy either.
     Folders.delete(restored.resolve(DirectoryStamp.FILE));
+    Folders.delete(cluster.cache());
     cluster.restart(0);
     cluster.restart(2);
     cluster.awaitServing();

@@ -11,9 +11,12 @@ import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The story of {@link LateRollbackTest}, with a backup that is put back file by file. */
+/**
+ * The story of {@link LateRollbackTest}, with a backup that is put back file by file, or as a
+ * volume on the same machine.
+ */
 class CopiedDirectoryTest {
   private static final Duration WHILE = Duration.ofSeconds(5);
 
@@ -31,8 +34,9 @@ class CopiedDirectoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 2})
-  void itWaitsForItsOnlyWitnessAndTheLogKeepsAllThatWasAcknowledged(int restarts) {
+  @CsvSource({"false, 0", "false, 2", "true, 0", "true, 2"})
+  void itWaitsForItsOnlyWitnessAndTheLogKeepsAllThatWasAcknowledged(
+      boolean asVolume, int restarts) {
     cluster.isolate(cluster.othersThan(writer).getLast());
     cluster.runFor(WHILE);
     Drive.Copy backup = drive.copy();
@@ -40,7 +44,11 @@ class CopiedDirectoryTest {
     cluster.runFor(Duration.ofSeconds(1));
 
     writer.machine().kill();
-    drive.restoreFiles(backup);
+    if (asVolume) {
+      drive.restoreVolume(backup);
+    } else {
+      drive.restoreFiles(backup);
+    }
     cluster.world().heal();
     follower.start();
     for (int i = 0; i < restarts; i++) {
@@ -54,6 +62,24 @@ class CopiedDirectoryTest {
     assertThat(cluster.readValues("arrivals", Start.EARLIEST))
         .containsExactly("a1", "a2", "a3", "a4");
     assertThat(follower.timesQuarantined()).isOne();
+  }
+
+  @Test
+  void aVolumeIsCaughtThoughItLacksOnlyTheLastRecord() {
+    cluster.isolate(cluster.othersThan(writer).getLast());
+    cluster.runFor(WHILE);
+    Drive.Copy backup = drive.copy();
+    cluster.publish("arrivals", "a2");
+
+    writer.machine().cutPower();
+    drive.restoreVolume(backup);
+    cluster.world().heal();
+    follower.start();
+    cluster.runFor(Duration.ofMinutes(1));
+    writer.start();
+    cluster.publish("arrivals", "a3");
+
+    assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsExactly("a1", "a2", "a3");
   }
 
   @Test

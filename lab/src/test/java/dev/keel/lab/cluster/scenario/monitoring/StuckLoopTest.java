@@ -15,6 +15,7 @@ import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.result.Failure;
 import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
+import dev.keel.runtime.MachineFile;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.access.Authenticator;
 import dev.keel.runtime.real.RealDisk;
@@ -69,6 +70,11 @@ class StuckLoopTest {
             Loop loop = real.newLoop(name);
             loops.put(name, loop);
             return loop;
+          }
+
+          @Override
+          public MachineFile machineFile(String name) {
+            return real.machineFile(name);
           }
 
           @Override
