@@ -9,12 +9,12 @@ A row that is **not settled** has no verdict yet, and so no bug's number or mark
 |---|---|---|---|
 | 1 | A disk loses its last flushed writes, or its journal's end and watermark | fixed | 1: `PowerCutAndDamageTest`, `JournalTailAndWatermarkTest` |
 | 2 | A vnode or the root that loses two replicas is never rebuilt | fixed | 43 (`LostVnodeTest`, `StaleSurvivorTest`, `RecoveryLossesTest`, `LostDisksIT.lostVnodes`), also with all three lost; the root is 130. 172 is fixed. 171 and 181 are open |
-| 3 | A restored disk serves before it is caught | open | 109. Fixed for copied files (`CopiedDirectoryTest`), and no id is used twice (98, 110). Open for a snapshot of the volume (`LateRollbackTest`), and for Raft entries of the last second (`RolledBackRaftEntryTest`) |
+| 3 | A restored disk serves before it is caught | open | 109. Fixed for copied files and for a volume on the same machine (`CopiedDirectoryTest`, `RolledBackRaftEntryTest`), and no id or segment's number is used twice (98, 110, 180). Open for a snapshot of the whole machine (`LateRollbackTest`) |
 | 4 | Such a tail is dropped unreported | fixed | 116, 12, 13, 20: `OrphanedTailTest`, `LateOrphanedTailTest`, `YoungOrphanedTailTest`. Removing a dead holder is the operator's word, and its tail is listed if it returns |
 | 5 | A sealed segment with no whole copy stops its keys' readers | fixed | 44: `revive` cuts it and records a gap (`LostSegments`); `SimulationTest` demands `majority_losses` of sealed segments |
 | 6 | A full disk frees nothing behind its sorter | fixed | 52: `FullDiskBehindTheSorterTest` |
 | 7 | An offline range stops groups, and its topic cannot be deleted | fixed | 45: `OfflineRangeAfterExclusionTest`, `DownFollowerTest`, `UnreadTopicTest` |
-| 8 | Frozen replicas acknowledge or deliver after a revival | open | Fixed for frozen processes, and for suspended machines whose time of day is set right as they wake: 32 (`RevivedPermitTest`), 148 (`OfflineRangeTest`). 148 is open if both clocks wake where they stopped |
+| 8 | Frozen replicas acknowledge or deliver after a revival | open | Fixed for frozen processes, and for suspended machines whose time of day is set right as they wake: 32 (`RevivedPermitTest`), 148 (`OfflineRangeTest`). 148 is open if all three replicas wake with both clocks where they stopped |
 | 9 | In a large cluster, a paused broker of a minority takes records after 5 s | fixed | 75, 76 and 128 |
 | 10 | For its first seconds a minority with two replicas takes produces and commits | open, fixed in part | 83, `FreshMinorityTest`. Up to nine brokers a minority now refuses from the first instant (`QuorumGate`). With more, each request would have to hear from half of the roster; that was not built |
 | 11 | A drained broker's removal waits for an operator | fixed | 20: `ClearedTailTest`, `DismissedTailTest` |
@@ -60,8 +60,8 @@ The ids are those of [the list of promises](../checks/promises.md).
 | W1 | For its first seconds a minority with two replicas takes produces and commits | open, fixed in part | 83, `FreshMinorityTest`. Up to nine brokers a minority now refuses from the first instant (`QuorumGate`). With more, each request would have to hear from half of the roster; that was not built |
 | W2 | A commit just after a cut may be unknown | no bug | Its entry may have reached a majority, so no coordinator could truthfully refuse it. A stale one has no effect |
 | W3 | A fetch under way may bring earlier records | no bug | It began under a valid token, and is ordered before the change. No broker can recall what it has sent; its commit is fenced (`PermitTest`, `PausedCoordinatorTest`) |
-| W4 | One restored disk loses acknowledged records | open | As rows 1, 3 and 4: 109, for a snapshot of the volume |
-| W5 | Frozen replicas after a revival | open | As row 8: 148, if both clocks wake where they stopped |
+| W4 | One restored disk loses acknowledged records | open | As rows 1, 3 and 4: 109, for a snapshot of the whole machine |
+| W5 | Frozen replicas after a revival | open | As row 8: 148, if all three wake with both clocks where they stopped |
 | W6 | False expiry, and wrong clocks | open | As rows 13 and 14: 149 is fixed, and 150 is open |
 | W7 | A record can be delivered twice | no bug | The brief demands redelivery of all that follows the committed cursor. Only one member's commit covers a record (`CommitCoverageTest`) |
 | W8 | Settling within seconds is only a target, for one broker | **not settled** | As rows 31 and 32 |

@@ -10,18 +10,28 @@ waits for every broker on the roster. A plain restart waits no longer than befor
 At first it waited for those that served by the map on its disk, or by the current one. But it saves each map while it waits, so once the witness was marked lost, one more restart let it through, and the records were sealed out.
 It also waited for ever for a broker that had left the roster. And its log advised an empty directory, which loses data if every broker says so, as after a restore of all.
 
-**Open:** for a snapshot of the whole volume, or a tool that rewrites only the changed files and does so in place. The two live brokers have the very disks and messages that they would have if the records had never been sent, and the follower had only been restarted. In that run they must seal, since one dead broker and one restart may not stop a range. So no rule can serve both runs. These ways were weighed, and none was built:
+**Fix, for the last second of a Raft log:** a copy passed if it lacked only entries whose other holder had crashed before it saved a watermark. Now an entry commits once every voter has it, or once its holders have
+saved each other's watermarks (`CommitWitnesses`, MicroRaft's patch 30), [as a record does](116-tail-of-the-last-second.md).
 
-- **A start waits for every broker that it shares data with.** A power cut that one broker does not survive would then need an operator.
-- **It waits until those are lost.** That costs `--lost-after` at each such start, and loses the records all the same if the witness returns later.
-- **Acknowledge only once a third broker has the watermark.** With three brokers, none may then be down.
-- **Put the records back when the witness returns.** Readers have passed them by then, and later records of their keys are stored.
+**Fix, for a volume that is restored on the same machine:** nothing within the volume can show it, so the broker also writes its watermark to a file in its user's cache directory (`OffVolumeWatermark`), before anything is acknowledged by two replicas alone.
+A volume that is behind that file waits for every broker, as copied files do. The file is not flushed: if a power cut takes it, it accuses nobody.
 
-**Open too:** a copy of either kind passes if it lacks only Raft entries of the last second, and their other holder crashed within that second. That holder has then saved no watermark that proves the rollback, and its log looks like one
-whose last entries were never committed, which Raft may overwrite. The [fix for records](116-tail-of-the-last-second.md) would serve: commit on two of three only once they have saved each other's watermarks. It was not built for Raft.
+**Open:** if that file is restored too, or is missing: a snapshot of the whole machine, a volume in a new machine or pod, or a power cut just before the restore. Take brokers A, B and C, with C cut off from time *t*.
 
-What could be done is done: a start waits for every peer that seems alive, [no position is used twice](98-late-rollback-reuses-positions.md), and the records are kept and listed as an orphaned tail once the witness returns.
+1. A and B crash at *t*. A never returns. B restarts, and C is heard again.
+2. B's machine is snapshotted at *t*. A and B acknowledge a record, whose clients then go away. A crashes, B is restored, and C is heard again. A returns later than any given time.
 
-**Test:** `CopiedDirectoryTest`, `CopiedDirectoryAmongManyTest` and `DirectoryStampTest`. For a volume, `LateRollbackTest.theLogKeepsThoseRecords` is expected to fail. `RolledBackDiskTest` is its control, with the witness up. For Raft entries, the second run of `RolledBackRaftEntryTest` is expected to fail.
+A crash leaves what a snapshot holds. So until A returns, B and C have the same disks, clocks and messages in both runs, and any rule acts alike in both. If they ever seal without A, run 2 loses an acknowledged record though A and C survive.
+If they never do, then in run 1 no record of the range can be read or written again, though a majority survives with sound disks. That breaks the brief's promise that a cursor delivers every acknowledged record, and Keel's that it recovers with no operator.
+Run 1 has only the faults that the brief names, and run 2 needs an operator to do what the documents forbid. So Keel seals. A wait of bounded length only moves the time at which A must return.
 
-**Cost:** a directory that was moved by copying, or whose files were given another owner, mode or label, waits at one start for all brokers, even lost ones that are not yet rebuilt, or for an operator. Format: two more files.
+The other choice was tried: with every start waiting for the whole roster, 22 of the 100 simulated runs from seed 4,100,100 never recovered (`100 runs, 9863 simulated seconds, 22 violations`). It was undone, as the worse bug.
+Acknowledging only once a third broker has the watermark would stop three brokers whenever one is down. Putting the records back when A returns would break their keys' order.
+
+What could be done is done: a start waits for every peer that seems alive, [no position](98-late-rollback-reuses-positions.md) or [segment's number](180-witness-of-a-rollback-crashes.md) is used twice, and the records are kept and listed as an orphaned tail once the witness returns, unless their topic's creation was taken back too.
+
+**Test:** `CopiedDirectoryTest`, for files and for a volume, `CopiedDirectoryAmongManyTest`, `DirectoryStampTest` and `RolledBackRaftEntryTest`. For a whole machine, `LateRollbackTest.theLogKeepsThoseRecords` is expected to fail. `RolledBackDiskTest` is its control, with the witness up.
+
+**Cost:** a directory that was moved by copying, or whose files were given another owner, mode or label, waits at one start for all brokers, even lost ones that are not yet rebuilt, or for an operator. So do the volumes of a whole cluster that is restored in place.
+A Raft commit takes as long as the slowest voter, and not the median. With a voter away it takes one more round trip and fsync, and the first waits up to 40 ms more. That was not measured on real disks.
+Format: two more files, and one outside the data directory. Protocol: two Raft messages.

@@ -7,7 +7,7 @@
 **Fix:** one restored disk cannot take a record that all three replicas have flushed, so the writer now waits for all three. If one is down, full, behind, or late by 10 to 20 ms (longer when all are slow), the other two
 first flush each other's watermarks (`WatermarkBarrier`). That covers a restored writer too, and a record that only the followers hold. Listing every tail without proof would instead need an operator after any power cut under load ([21](21-false-tail-after-disk-loss.md)).
 
-Raft entries are acknowledged as before. So one can still be taken back unseen, by a backup that lacks under a second, if its other holder crashed within that second. That is part of [109](109-rollback-without-a-witness.md).
+Raft entries got the same rule later, as part of [109](109-rollback-without-a-witness.md).
 
 **Test:** `OrphanedTailTest.andThoughTheirHolderCrashedAtOnce`, `andThoughItIsTheWriterThatIsRestored` and `orOneOfTwoFollowers`.
 

@@ -8,9 +8,13 @@
 
 **Fix, for a suspended machine:** its monotonic clock stands still, but its time of day is set right as it wakes. So a step of 5 s in the time of day counts as a stall. `CLOCK_BOOTTIME` would miss a virtual machine whose host sets its clock.
 
-**Open:** for machines that wake with both clocks where they stopped, as a paused virtual machine may, until its time is set. The two wake with the very state and clocks that they would have if no time had passed, and a majority must then go on without the third replica.
-Only asking the vnode before each such acknowledgment could tell, and that was not built. The operator's word that they are off is false in this case, and the records are kept as an orphaned tail.
+**Fix, for machines that wake with both clocks where they stopped,** as a paused virtual machine may: they cannot know that time has passed, but the vnode knows of the revival. So before a writer acknowledges a record that one replica lacks, it asks the vnode, which answers after
+a ReadIndex round (`RevivalCheck`). The question goes out beside the exchange of watermarks. A record that all three have flushed needs none, since the survivor's fence would have stopped it.
 
-**Test:** `OfflineRangeTest.aWriterThatWasOnlyFrozenAcknowledgesNothingWhenItWakes`, whose second run, with both clocks standing still, is expected to fail.
+**Open:** if all three replicas are suspended in that way, and the operator gives up the whole segment. No replica is fenced then, and the three wake with the very state and clocks that they would have if no time had passed.
+Only asking the vnode before every acknowledgment could tell. That would put a Raft leader on the path of every record, and stop every topic at each election. It was not built. The operator's word that the brokers are off is false in this case, and the records are kept as an orphaned tail.
 
-**Cost:** a stall of 5 s rolls the broker's segments, as its failover had mostly done already. So does setting its clock forward by as much.
+**Test:** `OfflineRangeTest.aWriterThatWasOnlyFrozenAcknowledgesNothingWhenItWakes`. `norIfAllThreeReplicasWereSuspendedWithTheirClocks` is expected to fail.
+
+**Cost:** a stall of 5 s rolls the broker's segments, as its failover had mostly done already. So does setting its clock forward by as much. While a follower is down or late, each round of a segment's acknowledgments costs a request to its vnode,
+and waits if the vnode has no leader. That load was not measured at scale. Protocol: `ConfirmActive`.

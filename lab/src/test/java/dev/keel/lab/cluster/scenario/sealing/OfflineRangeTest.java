@@ -32,6 +32,7 @@ import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
+import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -284,6 +285,31 @@ class OfflineRangeTest {
     assertThat(attempts)
         .as("acknowledged")
         .noneMatch(each -> each.isDone() && !each.isCompletedExceptionally());
+  }
+
+  @Test
+  @ExpectedToFail(bug = 148, with = "acknowledged")
+  void norIfAllThreeReplicasWereSuspendedWithTheirClocks() {
+    cluster.publish(topic, "a1");
+    RawClient stale = new RawClient(cluster);
+    cluster.await(stale.produce(segment, 0, 1, "a2"));
+    List<Machine> frozen = replicas.stream().map(SimBroker::machine).toList();
+    frozen.forEach(Machine::pause);
+    frozen.forEach(machine -> machine.clock().runAt(0));
+    awaitOffline();
+    cluster.awaitAnswer(
+        () -> admin.describeTopic(topic), now -> now.offline().getFirst().survivors().isEmpty());
+    cluster.world().partition(frozen, List.of(cluster.leaderFor(topic).machine()));
+    cluster.await(admin.reviveTopic(topic));
+
+    frozen.forEach(machine -> machine.clock().runAt(1));
+    frozen.forEach(Machine::resume);
+    var attempt = stale.produce(segment, 1, 2, "a3");
+    cluster.runFor(A_WHILE);
+
+    assertThat(attempt.isDone() && !attempt.isCompletedExceptionally())
+        .as("acknowledged")
+        .isFalse();
   }
 
   @Test
