@@ -14,6 +14,7 @@ import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.wire.GroupRequest.Commit;
 import dev.keel.protocol.wire.GroupRequest.DescribeGroup;
 import dev.keel.protocol.wire.GroupRequest.Sync;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,8 +41,9 @@ class FreshMinorityTest {
   @ExpectedToFail(bug = 83, with = "a produce to two brokers", cases = 5)
   void itRefusesRecords(int brokers, int millisAfterTheCut) {
     var cluster = new SimCluster(1, brokers, StorageSettings.DEFAULT);
-    Segment segment = cluster.createTopic("arrivals").ranges().getFirst();
-    cluster.publish("arrivals", "a1");
+    TopicDescription topic = topicThatTwoBrokersCanServe(cluster);
+    Segment segment = topic.ranges().getFirst();
+    cluster.publish(topic.name().value(), "a1");
     RawClient probe = new RawClient(cluster);
 
     cutOff(cluster, segment.placement().replicas().stream().limit(2));
@@ -82,8 +85,29 @@ class FreshMinorityTest {
     cutOffTheCoordinatorAndAnotherReplica(cluster);
     cluster.runFor(Duration.ofSeconds(5));
 
-    assertThat(cluster.await(probe.send(coordinator, new DescribeGroup(GROUP))).members())
-        .hasSize(1);
+    // Either of the two may have been handed the lead, before it knew that it was cut off too.
+    var answers =
+        cluster.brokers().stream().map(each -> probe.send(each, new DescribeGroup(GROUP))).toList();
+    cluster.runUntil(() -> answers.stream().allMatch(CompletableFuture::isDone));
+    assertThat(answers.stream().filter(answer -> !answer.isCompletedExceptionally()))
+        .isNotEmpty()
+        .allSatisfy(answer -> assertThat(answer.join().members()).hasSize(1));
+  }
+
+  /**
+   * Its writer and first follower must hold its vnode too, which a writer asks without the third.
+   */
+  private static TopicDescription topicThatTwoBrokersCanServe(SimCluster cluster) {
+    ClusterMap map = cluster.await(cluster.admin().view()).map();
+    for (int i = 0; ; i++) {
+      String name = "arrivals-" + i;
+      TopicDescription topic = cluster.createTopic(name);
+      List<DiskId> two = topic.ranges().getFirst().placement().replicas().subList(0, 2);
+      if (map.replicasOf(map.ring().ownerOf(name)).containsAll(two)
+          && two.stream().map(cluster::withDisk).anyMatch(cluster.leaderFor(name)::equals)) {
+        return topic;
+      }
+    }
   }
 
   private static Assignment join(SimCluster cluster) {
