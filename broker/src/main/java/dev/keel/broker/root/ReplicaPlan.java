@@ -11,6 +11,7 @@ import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cluster.ZoneRule;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,6 +27,7 @@ final class ReplicaPlan {
   private final ClusterView view;
   private final BiPredicate<VnodeId, DiskId> isOutOfReach;
   private final Map<VnodeId, ReplicaSet> replicaSets;
+  private final ZoneRule zoneRule;
   private final int rootSize;
 
   /**
@@ -45,7 +47,8 @@ final class ReplicaPlan {
     staying.stream()
         .filter(map::isServing)
         .forEach(disk -> shares.put(disk, new LinkedHashSet<>()));
-    this.rootSize = map.zoneRule().selectRoot(staying).size();
+    this.zoneRule = map.zoneRule();
+    this.rootSize = zoneRule.selectRoot(staying).size();
 
     replicaSets.replaceAll(this::withoutStalledMove);
     replicaSets.keySet().forEach(this::count);
@@ -86,7 +89,7 @@ final class ReplicaPlan {
   }
 
   ZoneRule zoneRule() {
-    return map.zoneRule();
+    return zoneRule;
   }
 
   /** Whether a disk is new to a group, and its zone has room once {@code out} has left. */
@@ -94,10 +97,12 @@ final class ReplicaPlan {
     return replicaSet(group).incarnationOf(in).isEmpty() && hasRoomInZone(group, in, out);
   }
 
+  /** The answer is the same for every disk in the zone of {@code in}. */
   boolean hasRoomInZone(VnodeId group, DiskId in, DiskId out) {
-    List<DiskId> staying =
-        replicaSet(group).disks().stream().filter(disk -> !disk.equals(out)).toList();
-    return zoneRule().admits(staying, in, replicaSet(group).replicas().size());
+    List<DiskId> staying = new ArrayList<>(replicaSet(group).disks());
+    int size = staying.size();
+    staying.remove(out);
+    return zoneRule.hasRoomInZoneOf(in, staying, size);
   }
 
   /** A degraded disk is better for a group than a missing replica. One that is stopping is not. */

@@ -11,6 +11,7 @@ import dev.keel.protocol.cluster.Zone;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,6 +36,10 @@ import java.util.function.Predicate;
  * as partners already. It leaves a healthy broker only for one that has at least two fewer, so
  * every such move is a gain and the planning converges. A move leaves the leader where it is if it
  * can, since each change of leader is felt by clients.
+ *
+ * <p>A round is one turn of the control loop, and must be far shorter than an election's timeout.
+ * So it begins no search once it has weighed {@link #MAX_CHOICES} choices. A search that the zone
+ * rule makes hopeless weighs none, or it would keep later ones from their turn in every round.
  */
 final class ReplicaPlanner {
   /** How many replicas may be on their way to one broker. It bounds the rate of copying. */
@@ -42,13 +47,24 @@ final class ReplicaPlanner {
 
   private static final int MAX_CONCURRENT_BALANCING_MOVES = 2;
 
+  /** A choice is one broker for one replica. */
+  static final int MAX_CHOICES = 20_000;
+
   /** A replica that might go to a given broker. */
   private record Candidate(VnodeId group, DiskId from) {}
 
   private final ReplicaPlan plan;
 
+  /** A broker of each zone that could take a replica. */
+  private final Map<Optional<Zone>, DiskId> oneOfEachZone = new LinkedHashMap<>();
+
+  private int choices;
+
   private ReplicaPlanner(ReplicaPlan plan) {
     this.plan = plan;
+    plan.serving().stream()
+        .filter(plan::isLastResort)
+        .forEach(disk -> oneOfEachZone.putIfAbsent(plan.zoneRule().zoneOf(disk), disk));
   }
 
   /**
@@ -95,6 +111,12 @@ final class ReplicaPlanner {
     if (replicaSet.replicas().size() > plan.properSize(group)) {
       return new RootResizer(plan).shrink();
     }
+    if (!anyZoneHasRoom(group, gone)) {
+      return false;
+    }
+    if (choices >= MAX_CHOICES) {
+      return true;
+    }
     Optional<DiskId> best =
         bestNewcomer(group, gone, plan::isFit)
             .or(() -> bestNewcomer(group, gone, plan::isLastResort));
@@ -110,7 +132,10 @@ final class ReplicaPlanner {
   /** A group breaks the zone rule only after a zone was added, or a broker was given another. */
   private void spreadOverZones(VnodeId group) {
     DiskId out = mostCrowded(plan.replicaSet(group).disks());
-    if (!plan.hasRoomInZone(group, out, out) && plan.isStable(group)) {
+    if (choices < MAX_CHOICES
+        && !plan.hasRoomInZone(group, out, out)
+        && plan.isStable(group)
+        && anyZoneHasRoom(group, out)) {
       bestNewcomer(group, out, plan::isFit)
           .filter(in -> plan.incomingMoves(in) < MAX_CONCURRENT_BALANCING_MOVES)
           .ifPresent(in -> plan.move(group, in, out));
@@ -123,7 +148,12 @@ final class ReplicaPlanner {
         disks.reversed(), Comparator.comparingInt(disk -> plan.zoneRule().inZoneOf(disk, disks)));
   }
 
+  private boolean anyZoneHasRoom(VnodeId group, DiskId out) {
+    return oneOfEachZone.values().stream().anyMatch(in -> plan.hasRoomInZone(group, in, out));
+  }
+
   private Optional<DiskId> bestNewcomer(VnodeId group, DiskId out, Predicate<DiskId> eligible) {
+    choices += plan.serving().size();
     return plan.serving().stream()
         .filter(disk -> eligible.test(disk) && plan.admits(group, disk, out))
         .min(
@@ -145,25 +175,37 @@ final class ReplicaPlanner {
       Map<Optional<Zone>, Integer> smallestInZone = new HashMap<>();
       fit.forEach(
           disk -> smallestInZone.merge(plan.zoneRule().zoneOf(disk), plan.share(disk), Math::min));
+      Map<Optional<Zone>, List<Candidate>> forZone = new HashMap<>();
       for (DiskId in : fit) {
-        int smallest = requireNonNull(smallestInZone.get(plan.zoneRule().zoneOf(in)));
-        if (plan.share(in) == smallest
+        Optional<Zone> zone = plan.zoneRule().zoneOf(in);
+        int smallest = requireNonNull(smallestInZone.get(zone));
+        if (choices < MAX_CHOICES
+            && plan.share(in) == smallest
             && largest >= smallest + 2
             && plan.incomingMoves(in) < MAX_CONCURRENT_BALANCING_MOVES) {
-          bestCandidate(in)
+          bestCandidate(in, forZone.computeIfAbsent(zone, first -> candidatesForZoneOf(in)))
               .ifPresent(candidate -> plan.move(candidate.group(), in, candidate.from()));
         }
       }
     }
   }
 
-  private Optional<Candidate> bestCandidate(DiskId in) {
+  /** They serve for every broker of that zone that has the same share. */
+  private List<Candidate> candidatesForZoneOf(DiskId in) {
     return plan.serving().stream()
         .filter(from -> plan.share(from) >= plan.share(in) + 2)
         .flatMap(from -> plan.vnodesOf(from).stream().map(group -> new Candidate(group, from)))
+        .filter(candidate -> plan.hasRoomInZone(candidate.group(), in, candidate.from()))
+        .toList();
+  }
+
+  private Optional<Candidate> bestCandidate(DiskId in, List<Candidate> candidates) {
+    choices += candidates.size();
+    return candidates.stream()
         .filter(
             candidate ->
-                plan.admits(candidate.group(), in, candidate.from())
+                plan.share(candidate.from()) >= plan.share(in) + 2
+                    && plan.admits(candidate.group(), in, candidate.from())
                     && !plan.isOutOfReach(candidate.group(), in)
                     && plan.isStable(candidate.group()))
         .min(

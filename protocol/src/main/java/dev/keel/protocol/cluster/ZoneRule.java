@@ -74,7 +74,12 @@ public final class ZoneRule {
 
   /** The same, in a group that is to have so many {@code replicas}. */
   public boolean admits(List<DiskId> others, DiskId disk, int replicas) {
-    return !others.contains(disk) && inZoneOf(disk, others) < Math.ceilDiv(replicas, zoneCount);
+    return !others.contains(disk) && hasRoomInZoneOf(disk, others, replicas);
+  }
+
+  /** The part of {@link #admits} whose answer is the same for all the disks of a zone. */
+  public boolean hasRoomInZoneOf(DiskId disk, List<DiskId> others, int replicas) {
+    return inZoneOf(disk, others) < Math.ceilDiv(replicas, zoneCount);
   }
 
   /** How many of the {@code disks} are in the named zone of {@code disk}. */
