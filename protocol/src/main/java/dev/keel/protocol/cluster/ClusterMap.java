@@ -137,11 +137,7 @@ public record ClusterMap(
     if (id.equals(VnodeId.ROOT)) {
       return root.disks();
     }
-    return ring.vnodes().stream()
-        .filter(vnode -> vnode.id().equals(id))
-        .findFirst()
-        .map(Vnode::replicas)
-        .orElse(List.of());
+    return ring.find(id).map(Vnode::replicas).orElse(List.of());
   }
 
   /** Whether the root or any vnode has a replica on a disk, which may have left the roster. */

@@ -16,6 +16,7 @@ public record Ring(List<Vnode> vnodes) {
     if (vnodes.isEmpty() || vnodes.getFirst().start() != Long.MIN_VALUE) {
       throw new IllegalArgumentException("A ring must cover every hash.");
     }
+    vnodes = VnodeList.of(vnodes);
   }
 
   /** The vnode that owns the topic or group of this name. */
@@ -38,7 +39,7 @@ public record Ring(List<Vnode> vnodes) {
   }
 
   public Optional<Vnode> find(VnodeId id) {
-    return vnodes.stream().filter(vnode -> vnode.id().equals(id)).findFirst();
+    return Optional.ofNullable(VnodeList.of(vnodes).find(id));
   }
 
   public long lastHashOf(Vnode vnode) {
