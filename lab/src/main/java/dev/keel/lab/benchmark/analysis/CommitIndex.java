@@ -4,6 +4,7 @@ import dev.keel.lab.benchmark.system.CallResult;
 import dev.keel.lab.benchmark.workload.Population;
 import dev.keel.lab.checker.rules.CommitCoverage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -47,6 +48,7 @@ final class CommitIndex {
                         row.next(),
                         row.next(),
                         answers[row.nextInt()])));
+    long[] silencedNanos = silencedNanos(population);
     commitCoverage = new CommitCoverage[ofMember.size()];
     for (int member = 0; member < commitCoverage.length; member++) {
       List<Commit> commits = ofMember.get(member);
@@ -56,10 +58,24 @@ final class CommitIndex {
       for (Commit commit : commits.reversed()) {
         madeGoodNanos = Math.min(madeGoodNanos, commit.succeededNanos());
         accumulator.commit(
-            population.members().get(member).group(), commit.dueNanos(), madeGoodNanos);
+            population.members().get(member).group(),
+            commit.dueNanos(),
+            commit.dueNanos() < silencedNanos[member]
+                ? Math.min(madeGoodNanos, silencedNanos[member])
+                : madeGoodNanos);
       }
       commits.clear();
     }
+  }
+
+  /** When the schedule crashes or freezes each member. No system can make its commits after. */
+  private static long[] silencedNanos(Population population) {
+    long[] nanos = new long[population.members().size()];
+    Arrays.fill(nanos, LatencyHistogram.NEVER);
+    population.churn().stream()
+        .filter(replacement -> replacement.exit() != Population.Exit.LEAVE)
+        .forEach(replacement -> nanos[replacement.oldMember()] = replacement.atNanos());
+    return nanos;
   }
 
   /** What became of one delivery. */

@@ -116,6 +116,20 @@ class MeasurementWindowsTest {
         .containsExactly("handover_max_ms for a leave is 2001.0, over 2000");
   }
 
+  /** The commit was due before the churn window, and a fault held it up until the crash. */
+  @Test
+  void aCommitEndsWhenTheScheduleSilencesItsMember() {
+    TraceFixture history = history("\"churn_per_s\": 0.05");
+    history.allGroupsRead((event, group) -> 5 * MS);
+    Population.Replacement crash = history.population.churn().get(1);
+    history.reader(crash.oldMember(), 0, 1).commits(26, 56, CallResult.UNKNOWN);
+    assertThat(history.judge(folder).commitStallMaxMs()).isEqualTo(5000);
+
+    Population.Replacement leave = history.population.churn().getFirst();
+    history.reader(leave.oldMember(), 0, 1).commits(6, 36, CallResult.UNKNOWN);
+    assertThat(history.judge(folder).commitStallMaxMs()).isEqualTo(Double.POSITIVE_INFINITY);
+  }
+
   @Test
   void slowAndLateGroupsMustGetEverythingButAreNotPrompt() {
     TraceFixture history = history("\"slow_share\": 0.1, \"late_share\": 0.1");
