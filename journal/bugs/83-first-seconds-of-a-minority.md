@@ -4,20 +4,30 @@
 
 **Cause:** an acknowledgment needs a majority of the replicas, and a broker learns that it is in a minority of the brokers only afterwards.
 
-**Open:** for clusters of ten brokers or more. From four to nine it is fixed: `QuorumGate` holds each produce and each group's request until a quorum of the roster has answered an echo that was sent after the request arrived.
+**Fix:** `QuorumGate` holds each produce and each group's request until a quorum of the roster has answered an echo that was sent after the request arrived.
 It waits before the write, and not beside the fsync, since a record that is stored can no longer be refused. With three brokers the second replica is that quorum. A member's expiry waits for the gate too, since it makes an assignment.
+No timeout could do it: until a message from outside is overdue, the small side sees just what it would in a whole cluster.
 
-No timeout can close it. Until a message from outside is overdue, the small side sees just what it would in a whole cluster. To refuse from the first instant, each acknowledgment must wait
-until half of all brokers have been heard from, directly or not, *after its request arrived*. For a large cluster these ways were weighed, and none was built:
+With up to nine brokers, each asks all the others. At 400 that would be 800 messages a round for each, and one broker that counted for all would be a bottleneck whose failure stops everything.
+So a larger roster is laid out as a square, by zone. A broker asks one broker of each row, and that relay asks its row for all who have asked it meanwhile. A round then costs each broker four times the roster's square root, which is 80 at 400.
 
-- **Each writer asks half of the roster for each group of appends.** At 400 brokers and 200 groups a second, that is 16 million pings a second.
-- **All share one count,** as they do [in doubt](75-paused-large-minority.md). To add only 10 ms, the counting broker would handle 80,000 messages a second. Every produce and commit of the cluster would wait for that one broker, and stop when it fails. Metadata is sharded so that none does.
-- **Wait for all three replicas.** A side can have all three, so the window stays, and every slow follower stalls its writer.
-- **A lease** is what `MajorityProof` is. A shorter one narrows the window, and refuses at every hiccup.
+- Rounds are 2 ms apart for each row, so their cost has one bound at any size and rate. Both loops share the data loop's rounds.
+- A relay does not wait for the slowest fifth of its row. If that falls short, a second attempt waits for all, so a bare majority serves.
+- A paused broker holds up one row, and half of the rows are to spare.
 
-That argues only for large clusters. From ten brokers to a few dozen the same gate would cost only speed, and raising its limit is left to try.
-
-**Test:** `FreshMinorityTest`, for produces, commits and expiries. Five brokers refuse at once. With eleven a produce's refusal is expected to fail, and its control refuses at 5 s.
+**Test:** `FreshMinorityTest`, for produces, commits and expiries, with 5, 11 and 40 brokers. `QuorumOfRowsTest`: 15 of 31 refuse, 16 serve, and no other broker's pause delays a record.
 
 **Cost:** with four to nine brokers, one or two more round trips for each produce and commit, and an echo to every other broker for each round of them. It and the fix of 116 add about 4 ms to the [median latency](../../docs/performance.md#what-the-fixes-cost).
-A broker that reaches half of the others only through a third refuses. A new request.
+A broker that reaches half of the others only through a third refuses. Two new requests.
+
+**A large cluster pays much more.** These are 400 simulated brokers, on which packets cost what they do on a virtual machine, in [one run each](../results/README.md#scale):
+
+| | Before | After |
+|---|---|---|
+| p99 of a delivery; with a zone lost | 48 ms; 75 ms | 105 ms; 140 ms |
+| Frames that a broker sends in a second | 1,100 | 4,300 |
+| Share of a core that a broker uses | 0.14 | 0.50 |
+| Connections of a broker | 257 | 342 |
+| Longest wait at a zone's loss | 3.1 s | 2.7 s |
+
+The runs on 400 real brokers in [the page on scale](../../docs/scale.md) came before this, and their machines of four cores had less than that to spare. A longer pause would trade latency for CPU.

@@ -15,10 +15,12 @@ import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.liveness.health.DataLoopStatus;
 import dev.keel.broker.liveness.health.HealthMonitor;
 import dev.keel.broker.monitoring.BrokerMetrics;
+import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.BrokerCondition;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.wire.RequestTimeouts;
 import dev.keel.runtime.Disk;
@@ -146,6 +148,7 @@ public final class BrokerNode {
                   watermarkTracker.controlWatermarks(),
                   watermarkTracker::saveOnControlLoop,
                   membership,
+                  this::passDataLoopGate,
                   storage.raftLogs(),
                   settings.metadata(),
                   settings.lostAfter(),
@@ -284,6 +287,12 @@ public final class BrokerNode {
       directory.quarantine(requireNonNull(damage.getMessage()));
       throw new DiskQuarantinedException(damage);
     }
+  }
+
+  private void passDataLoopGate(Callback<?> done, Runnable serve) {
+    Callback<Done> refused =
+        Callback.of(never -> {}, failure -> controlLoop.execute(() -> done.fail(failure)));
+    dataLoop.execute(() -> data.get().quorumGate().pass(refused, () -> controlLoop.execute(serve)));
   }
 
   /** Blocks the control loop, which must do nothing more once the disk is quarantined. */

@@ -10,6 +10,7 @@ import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.broker.limits.RequestWaits;
 import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.liveness.PeerWatcher;
+import dev.keel.broker.liveness.QuorumCheck;
 import dev.keel.broker.liveness.QuorumGate;
 import dev.keel.broker.monitoring.BrokerMetrics;
 import dev.keel.broker.monitoring.PeerEventLog;
@@ -79,6 +80,7 @@ final class ControlPlane implements RpcHandler {
   private final Membership membership;
   private final PeerWatcher watcher;
   private final QuorumGate quorumGate;
+  private final QuorumCheck quorumCheck;
   private final RaftHost raft;
   private final VnodeRouter router;
   private final RootReplica root;
@@ -100,6 +102,7 @@ final class ControlPlane implements RpcHandler {
       WatermarkExchange watermarks,
       WatermarkStore watermarkStore,
       Membership membership,
+      QuorumCheck dataLoopGate,
       RaftLogStore raftLogs,
       MetadataSettings metadata,
       Duration lostAfter,
@@ -130,7 +133,8 @@ final class ControlPlane implements RpcHandler {
             peers::timeoutDoublings,
             metadata.minBytesBetweenSnapshots());
     this.router = new VnodeRouter(loop, peers, retries);
-    this.quorumGate = new QuorumGate(membership.majorityProof(), peers);
+    this.quorumGate = new QuorumGate(loop, self, membership.majorityProof(), peers);
+    this.quorumCheck = quorumGate.orInLargeCluster(dataLoopGate);
     this.watcher = new PeerWatcher(self, peers);
     this.root = new RootReplica(loop, membership, raft, router, lostAfter);
     this.vnodes =
@@ -143,7 +147,7 @@ final class ControlPlane implements RpcHandler {
                 router,
                 retries,
                 new CommitLinger(loop),
-                quorumGate,
+                quorumCheck,
                 new EndSigner(authenticator),
                 new VnodeEventLog(self, peerLog, metrics.events()),
                 metadata,
@@ -274,7 +278,7 @@ final class ControlPlane implements RpcHandler {
     if (view != null && view.inMinority()) {
       done.fail(Failure.MINORITY);
     } else {
-      quorumGate.pass(done, enqueue);
+      quorumCheck.pass(done, enqueue);
     }
   }
 
@@ -299,6 +303,7 @@ final class ControlPlane implements RpcHandler {
     switch (request) {
       case ClusterRequest<?> aboutCluster -> handle(aboutCluster, done);
       case Request.Echo echo -> echo.replyTo(done).ok(Done.DONE);
+      case Request.EchoRow row -> quorumGate.answer(row, row.replyTo(done));
       case Request<?> early when view == null -> done.fail(Failure.notLeader(null));
       case VnodeRequest<?> unserved when view().inMinority() && !unserved.isServedInMinority() ->
           done.fail(Failure.MINORITY);

@@ -127,7 +127,7 @@ final class DataPlane implements RpcHandler {
         new ConnectionPool(loop, network, Plane.CONTROL, identity.disk(), watermarks, directory);
     this.loop = loop;
     this.proof = proof;
-    this.quorumGate = new QuorumGate(proof, peers);
+    this.quorumGate = new QuorumGate(loop, identity.disk(), proof, peers);
     this.traffic = traffic;
     this.identity = identity;
     this.control = control;
@@ -171,6 +171,10 @@ final class DataPlane implements RpcHandler {
     return server.accept(connection);
   }
 
+  QuorumGate quorumGate() {
+    return quorumGate;
+  }
+
   DataLoopStatus status() {
     return new DataLoopStatus(
         !writers.isEmpty(),
@@ -212,6 +216,8 @@ final class DataPlane implements RpcHandler {
     Callback<R> done = request instanceof Produce ? traffic.produce.time(loop, reply) : reply;
     if (request instanceof Request.Echo echo) {
       echo.replyTo(done).ok(Done.DONE);
+    } else if (request instanceof Request.EchoRow row) {
+      quorumGate.answer(row, row.replyTo(done));
     } else if (hasLongAnswer(request)) {
       descriptions.submit(caller, 1, done, () -> control.handle(caller, request, done));
     } else if (!(request instanceof DataRequest<R> aboutRecords)) {

@@ -7,7 +7,7 @@ import dev.keel.broker.group.state.GroupCommand;
 import dev.keel.broker.group.state.GroupStateMachine;
 import dev.keel.broker.group.state.SubscribedTopic;
 import dev.keel.broker.limits.LoadReportTimings;
-import dev.keel.broker.liveness.QuorumGate;
+import dev.keel.broker.liveness.QuorumCheck;
 import dev.keel.broker.monitoring.VnodeEventLog;
 import dev.keel.broker.raft.api.Leadership;
 import dev.keel.common.Done;
@@ -91,7 +91,7 @@ public final class Coordinator {
       CommitLinger commitLinger,
       EndSigner endSigner,
       VnodeEventLog events,
-      QuorumGate quorumGate,
+      QuorumCheck quorumCheck,
       BooleanSupplier inMinority,
       BooleanSupplier isFullForMetadata,
       LongSupplier budgetBytes) {
@@ -117,7 +117,7 @@ public final class Coordinator {
     this.memberLimits = new MemberLimits(groups, sessionTimeouts);
     this.stalls = new LeaderStalls(loop, leadership);
     MemberExpirer expirer =
-        new MemberExpirer(sessionTimeouts, revocations, rebalances, quorumGate, events);
+        new MemberExpirer(sessionTimeouts, revocations, rebalances, quorumCheck, events);
     this.timers =
         List.of(
             loop.every(

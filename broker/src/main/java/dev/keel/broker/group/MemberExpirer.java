@@ -1,7 +1,7 @@
 package dev.keel.broker.group;
 
 import dev.keel.broker.group.state.GroupChange;
-import dev.keel.broker.liveness.QuorumGate;
+import dev.keel.broker.liveness.QuorumCheck;
 import dev.keel.broker.monitoring.VnodeEventLog;
 import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.result.Callback;
@@ -17,7 +17,7 @@ final class MemberExpirer {
   private final SessionTimeouts sessionTimeouts;
   private final PermitRevocations revocations;
   private final RebalanceBatcher rebalances;
-  private final QuorumGate quorumGate;
+  private final QuorumCheck quorumCheck;
   private final VnodeEventLog events;
   private final Set<MemberRef> expiring = new HashSet<>();
 
@@ -25,9 +25,9 @@ final class MemberExpirer {
       SessionTimeouts sessionTimeouts,
       PermitRevocations revocations,
       RebalanceBatcher rebalances,
-      QuorumGate quorumGate,
+      QuorumCheck quorumCheck,
       VnodeEventLog events) {
-    this.quorumGate = quorumGate;
+    this.quorumCheck = quorumCheck;
     this.events = events;
     this.sessionTimeouts = sessionTimeouts;
     this.revocations = revocations;
@@ -38,7 +38,7 @@ final class MemberExpirer {
   void tick() {
     sessionTimeouts.tick(revocations::isInProgress);
     if (!expiring.containsAll(sessionTimeouts.overdue())) {
-      quorumGate.pass(Callback.ignore(), this::expireOverdue);
+      quorumCheck.pass(Callback.ignore(), this::expireOverdue);
     }
   }
 

@@ -28,14 +28,14 @@ public final class MajorityProof {
 
   private final AtomicInteger absences = new AtomicInteger();
 
-  /** Null unless the roster is so small that each request can wait for it. */
-  private volatile QuorumGate.@Nullable Quorum quorumToAsk;
+  /** Null while the roster is so small that a second replica is a quorum. */
+  private volatile @Nullable Quorum quorumToAsk;
 
-  QuorumGate.@Nullable Quorum quorumToAsk() {
+  @Nullable Quorum quorumToAsk() {
     return quorumToAsk;
   }
 
-  void setQuorumToAsk(QuorumGate.@Nullable Quorum quorum) {
+  void setQuorumToAsk(@Nullable Quorum quorum) {
     quorumToAsk = quorum;
   }
 

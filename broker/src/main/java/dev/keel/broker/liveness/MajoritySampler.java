@@ -46,7 +46,6 @@ public final class MajoritySampler {
   private static final int BROKERS_PER_IGNORED_ABSENCE = 50;
 
   private static final Duration BETWEEN_ATTEMPTS = Duration.ofMillis(500);
-  private static final int MOST_BROKERS_TO_ASK_EACH_TIME = 9;
   private static final int MOST_BROKERS_TO_COUNT_ALONE = 24;
 
   /** Attempts go round the first so many brokers that are alive, a few at a time. */
@@ -104,8 +103,7 @@ public final class MajoritySampler {
   public void runRound(boolean inMinority) {
     long now = loop.nanoTime();
     boolean waived = rosterPeers.othersForHalf() <= 1 && rosterPeers.size() <= 3;
-    proof.setQuorumToAsk(
-        waived || rosterPeers.size() > MOST_BROKERS_TO_ASK_EACH_TIME ? null : rosterPeers.quorum());
+    proof.setQuorumToAsk(waived ? null : rosterPeers.quorum());
     if (waived) {
       proof.waive(); // Any write is proof enough, since it needs a second replica.
       waivedNanos = now;

@@ -2,92 +2,186 @@ package dev.keel.broker.liveness;
 
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.Request;
+import dev.keel.protocol.wire.Request.EchoRow;
+import dev.keel.runtime.Loop;
 import dev.keel.runtime.rpc.ConnectionPool;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Holds each request until a quorum of a small roster has answered an echo that was sent after the
- * request arrived. So a minority refuses from its first instant. Requests keep their order, and
+ * Holds each request until a {@link Quorum} of the roster has answered an echo that was sent after
+ * the request arrived. So a minority refuses from its first instant. Requests keep their order, and
  * those that arrive during one round share the next. Each loop has one.
  */
-public final class QuorumGate {
-  /** Whom to ask, and which of them are enough. Any loop may use it. */
-  record Quorum(List<Broker> others, Predicate<Set<BrokerId>> isReachedBy) {}
+public final class QuorumGate implements QuorumCheck {
+  /** A round's first attempt does not wait for the slowest of so many brokers of a row. */
+  private static final int BROKERS_PER_STRAGGLER = 5;
+
+  /** Once the peers are known to be down, refusals would be as quick as clients' first retries. */
+  private static final Duration PAUSE_AFTER_REFUSAL = Duration.ofMillis(250);
 
   private record Held(Callback<?> done, Runnable serve) {}
 
-  private final class Round {
+  /** One call to each row. The last attempt of a round waits for every broker that may answer. */
+  private final class Attempt {
     private final Quorum quorum;
     private final List<Held> held;
+    private final boolean last;
     private final Set<BrokerId> answered = new HashSet<>();
     private final Set<BrokerId> possible = new HashSet<>();
     private boolean over;
 
-    Round(Quorum quorum, List<Held> held) {
+    Attempt(Quorum quorum, List<Held> held, boolean last) {
       this.quorum = quorum;
       this.held = held;
+      this.last = last;
     }
 
     void begin() {
-      quorum.others().forEach(peer -> possible.add(peer.id()));
-      for (Broker peer : quorum.others()) {
-        peers.call(peer.disk(), new Request.Echo(), result -> note(peer.id(), result));
+      quorum.rows().forEach(row -> row.forEach(broker -> possible.add(broker.id())));
+      quorum.rows().forEach(this::ask);
+    }
+
+    private void ask(List<Broker> row) {
+      List<DiskId> disks = row.stream().map(Broker::disk).toList();
+      if (quorum.isAskedDirectly()) {
+        peers.call(
+            disks.getFirst(),
+            new Request.Echo(),
+            result -> note(row, result instanceof Result.Ok ? disks : List.of()));
+        return;
+      }
+      var request =
+          new EchoRow(disks, row.size() - (last ? 0 : row.size() / BROKERS_PER_STRAGGLER));
+      Callback<EchoRow.Reached> done =
+          Callback.of(reached -> note(row, reached.disks()), failure -> note(row, List.of()));
+      DiskId relay = relayAmong(disks);
+      if (relay == null) {
+        note(row, List.of());
+      } else if (relay.equals(self)) {
+        rowEchoes.ask(request, done);
+      } else {
+        peers.call(relay, request, done);
       }
     }
 
-    private void note(BrokerId peer, Result<?> result) {
-      if (result instanceof Result.Ok) {
-        answered.add(peer);
-      } else {
-        possible.remove(peer);
+    /** Only the last attempt tries one that is thought dead, or all would dial a lost zone. */
+    private @Nullable DiskId relayAmong(List<DiskId> row) {
+      if (row.contains(self)) {
+        return self;
       }
-      boolean reached = quorum.isReachedBy().test(answered);
-      if (!over && (reached || !quorum.isReachedBy().test(possible))) {
-        over = true;
-        end(held, reached);
+      int first = Math.floorMod(quorum.column() + refusedRounds, row.size());
+      for (int i = 0; i < row.size(); i++) {
+        DiskId disk = row.get((first + i) % row.size());
+        if (quorum.alive().contains(disk) && !peers.isDown(disk)) {
+          return disk;
+        }
+      }
+      return last ? row.get(first) : null;
+    }
+
+    private void note(List<Broker> row, List<DiskId> reached) {
+      if (over) {
+        return;
+      }
+      for (Broker broker : row) {
+        if (reached.contains(broker.disk())) {
+          answered.add(broker.id());
+        } else {
+          possible.remove(broker.id());
+        }
+      }
+      boolean succeeded = quorum.isReachedBy().test(answered);
+      over = succeeded || !quorum.isReachedBy().test(possible);
+      if (succeeded) {
+        end(held, true);
+      } else if (over && last) {
+        refusedRounds++;
+        pause(PAUSE_AFTER_REFUSAL);
+        end(held, false);
+      } else if (over) {
+        new Attempt(quorum, held, true).begin();
       }
     }
   }
 
+  private final Loop loop;
+  private final DiskId self;
   private final MajorityProof proof;
   private final ConnectionPool peers;
+  private final RowEchoes rowEchoes;
   private List<Held> next = new ArrayList<>();
   private boolean asking;
+  private int pauses;
 
-  public QuorumGate(MajorityProof proof, ConnectionPool peers) {
+  /** Each moves on to the next column, since a relay that answers may be cut off from its row. */
+  private int refusedRounds;
+
+  public QuorumGate(Loop loop, DiskId self, MajorityProof proof, ConnectionPool peers) {
+    this.loop = loop;
+    this.self = self;
     this.proof = proof;
     this.peers = peers;
+    this.rowEchoes = new RowEchoes(loop, self, peers);
   }
 
-  /** Runs {@code serve}, or else refuses {@code done}. */
+  @Override
   public void pass(Callback<?> done, Runnable serve) {
-    if (!asking && proof.quorumToAsk() == null) {
+    if (!asking && pauses == 0 && proof.quorumToAsk() == null) {
       serve.run();
+    } else {
+      next.add(new Held(done, serve));
+      beginRoundIfDue();
+    }
+  }
+
+  /** This gate in a small cluster. A large one's rounds are too dear to make on two loops. */
+  public QuorumCheck orInLargeCluster(QuorumCheck shared) {
+    return (done, serve) -> {
+      Quorum quorum = proof.quorumToAsk();
+      (quorum == null || quorum.isAskedDirectly() ? this : shared).pass(done, serve);
+    };
+  }
+
+  /** This broker's part in the rounds of others. */
+  public void answer(EchoRow request, Callback<EchoRow.Reached> done) {
+    rowEchoes.ask(request, done);
+  }
+
+  private void beginRoundIfDue() {
+    if (asking || pauses > 0 || next.isEmpty()) {
       return;
     }
-    next.add(new Held(done, serve));
-    if (!asking) {
-      beginRound();
-    }
-  }
-
-  private void beginRound() {
     List<Held> held = next;
     next = new ArrayList<>();
     asking = true;
     Quorum quorum = proof.quorumToAsk();
     if (quorum == null) {
       end(held, true);
-    } else {
-      new Round(quorum, held).begin();
+      return;
     }
+    if (!quorum.isAskedDirectly()) {
+      pause(RowEchoes.pauseAfter(quorum.rows().size(), peers));
+    }
+    new Attempt(quorum, held, quorum.isAskedDirectly()).begin();
+  }
+
+  private void pause(Duration duration) {
+    pauses++;
+    loop.schedule(
+        duration,
+        () -> {
+          pauses--;
+          beginRoundIfDue();
+        });
   }
 
   private void end(List<Held> held, boolean reached) {
@@ -99,8 +193,6 @@ public final class QuorumGate {
       }
     }
     asking = false;
-    if (!next.isEmpty()) {
-      beginRound();
-    }
+    beginRoundIfDue();
   }
 }

@@ -25,6 +25,7 @@ public final class RosterPeers {
   private final MembershipCache<Long> alive;
   private final MembershipCache<Boolean> quorumAlive;
   private final MembershipCache<Boolean> selfOnRoster;
+  private final MembershipCache<Quorum> quorum;
 
   public RosterPeers(MemberList members, ClusterMapStore saved) {
     this.members = members;
@@ -32,6 +33,7 @@ public final class RosterPeers {
     this.saved = saved;
     this.alive = new MembershipCache<>(members, saved, () -> (long) aliveNames().size());
     this.quorumAlive = new MembershipCache<>(members, saved, () -> isQuorum(aliveNames()));
+    this.quorum = new MembershipCache<>(members, saved, this::deriveQuorum);
     this.selfOnRoster =
         new MembershipCache<>(members, saved, () -> roster().stream().anyMatch(this::isSelf));
   }
@@ -91,9 +93,8 @@ public final class RosterPeers {
   }
 
   /** {@link #isQuorum} as it is now, for other loops too. There must be a cluster. */
-  QuorumGate.Quorum quorum() {
-    ClusterMap map = Objects.requireNonNull(saved.current());
-    return new QuorumGate.Quorum(others(), others -> isQuorumOf(map.roster(), map, others));
+  Quorum quorum() {
+    return quorum.get();
   }
 
   public @Nullable ClusterId cluster() {
@@ -107,6 +108,19 @@ public final class RosterPeers {
     }
     MemberState namesake = members.lastAliveAs(entry.id());
     return namesake == null ? entry : namesake.broker();
+  }
+
+  /** The gate tests a set at each answer, so its size is looked at first. */
+  private Quorum deriveQuorum() {
+    ClusterMap map = Objects.requireNonNull(saved.current());
+    List<Broker> roster = map.roster().stream().map(this::whereabouts).toList();
+    return Quorum.of(
+        roster,
+        self,
+        roster.stream().filter(this::isAlive).map(Broker::disk).collect(Collectors.toSet()),
+        reached ->
+            2 * (reached.size() + 1) >= roster.size()
+                && (2 * reached.size() > roster.size() || isQuorumOf(roster, map, reached)));
   }
 
   /** The root's replicas break a tie, and the first of those breaks theirs. */

@@ -3,7 +3,7 @@ package dev.keel.broker.vnode;
 import dev.keel.broker.access.EndSigner;
 import dev.keel.broker.group.CommitLinger;
 import dev.keel.broker.limits.MetadataSettings;
-import dev.keel.broker.liveness.QuorumGate;
+import dev.keel.broker.liveness.QuorumCheck;
 import dev.keel.broker.monitoring.VnodeEventLog;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterView;
@@ -28,7 +28,7 @@ public record ControlContext(
     VnodeRouter router,
     RetryBudget retries,
     CommitLinger commitLinger,
-    QuorumGate quorumGate,
+    QuorumCheck quorumCheck,
     EndSigner endSigner,
     VnodeEventLog events,
     MetadataSettings metadata,

@@ -126,7 +126,7 @@ final class VnodeLeader {
             context.commitLinger(),
             context.endSigner(),
             context.events(),
-            context.quorumGate(),
+            context.quorumCheck(),
             () -> context.view().get().inMinority(),
             () -> context.view().get().isFullForMetadata(vnode),
             this::groupBudgetBytes);

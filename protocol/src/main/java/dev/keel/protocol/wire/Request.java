@@ -38,6 +38,7 @@ public sealed interface Request<R>
         Request.SurveyRoot,
         Request.RecoverVnode,
         Request.Echo,
+        Request.EchoRow,
         Request.Relay,
         Request.Heartbeat {
   /**
@@ -63,6 +64,15 @@ public sealed interface Request<R>
   /** Shows that a broker can be reached. Either plane answers it at once. */
   @Tag(60)
   record Echo() implements Request<Done>, BetweenBrokers {}
+
+  /**
+   * Has a broker send an {@link Echo} to each of some others, after this has arrived. It answers
+   * once {@code enough} of them have, or no more can.
+   */
+  @Tag(61)
+  record EchoRow(List<DiskId> row, int enough) implements Request<EchoRow.Reached>, BetweenBrokers {
+    public record Reached(List<DiskId> disks) {}
+  }
 
   @Tag(3)
   record InspectRoot() implements Request<RootStatus> {}

@@ -19,7 +19,6 @@ import dev.keel.protocol.wire.GroupRequest.Commit;
 import dev.keel.protocol.wire.GroupRequest.DescribeGroup;
 import dev.keel.protocol.wire.GroupRequest.Sync;
 import dev.keel.simulator.Machine;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.Comparator;
@@ -27,18 +26,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A writer or a coordinator, and one other replica, are cut off from the other brokers. */
 class FreshMinorityTest {
   private static final GroupName GROUP = new GroupName("billing");
 
-  /** With eleven brokers, five seconds after the cut is the control. */
   @ParameterizedTest
-  @CsvSource({"5, 5000", "5, 100", "5, 0", "11, 5000", "11, 100"})
-  @ExpectedToFail(bug = 83, with = "a produce to two brokers", cases = 5)
+  @CsvSource({"5, 5000", "5, 100", "5, 0", "11, 5000", "11, 100", "11, 0", "40, 0"})
   void itRefusesRecords(int brokers, int millisAfterTheCut) {
     var cluster = new SimCluster(1, brokers, StorageSettings.DEFAULT);
     TopicDescription topic = topicThatTwoBrokersCanServe(cluster);
@@ -54,9 +51,10 @@ class FreshMinorityTest {
     assertThat(answer).as("a produce to two brokers").isCompletedExceptionally();
   }
 
-  @Test
-  void itRefusesCommits() {
-    var cluster = new SimCluster(1, 5, StorageSettings.DEFAULT);
+  @ParameterizedTest
+  @ValueSource(ints = {5, 11})
+  void itRefusesCommits(int brokers) {
+    var cluster = new SimCluster(1, brokers, StorageSettings.DEFAULT);
     Assignment joined = join(cluster);
     SimBroker coordinator = cluster.coordinatorOf(GROUP.value());
     RawClient probe = new RawClient(cluster);
@@ -73,9 +71,10 @@ class FreshMinorityTest {
   }
 
   /** The member's session ends just after the cut. */
-  @Test
-  void itExpelsNobody() {
-    var cluster = new SimCluster(1, 5, StorageSettings.DEFAULT);
+  @ParameterizedTest
+  @ValueSource(ints = {5, 11})
+  void itExpelsNobody(int brokers) {
+    var cluster = new SimCluster(1, brokers, StorageSettings.DEFAULT);
     Assignment joined = join(cluster);
     SimBroker coordinator = cluster.coordinatorOf(GROUP.value());
     RawClient probe = new RawClient(cluster);
