@@ -16,7 +16,7 @@ A row that is **not settled** has no verdict yet, and so no bug's number or mark
 | 7 | An offline range stops groups, and its topic cannot be deleted | fixed | 45: `OfflineRangeAfterExclusionTest`, `DownFollowerTest`, `UnreadTopicTest` |
 | 8 | Frozen replicas acknowledge or deliver after a revival | open | Fixed for frozen processes, and for suspended machines whose time of day is set right as they wake: 32 (`RevivedPermitTest`), 148 (`OfflineRangeTest`). 148 is open if all three replicas wake with both clocks where they stopped |
 | 9 | In a large cluster, a paused broker of a minority takes records after 5 s | fixed | 75, 76 and 128 |
-| 10 | For its first seconds a minority with two replicas takes produces and commits | open, fixed in part | 83, `FreshMinorityTest`. Up to nine brokers a minority now refuses from the first instant (`QuorumGate`). With more, each request would have to hear from half of the roster; that was not built |
+| 10 | For its first seconds a minority with two replicas takes produces and commits | fixed | 83, at any size: `FreshMinorityTest`, `QuorumOfRowsTest` |
 | 11 | A drained broker's removal waits for an operator | fixed | 20: `ClearedTailTest`, `DismissedTailTest` |
 | 12 | An unacknowledged tail is listed, and the remedy stores it twice | fixed | 21 and 114: `OrphanedTailTest`, `SuccessorsResendTest` |
 | 13 | `CURSOR_EXPIRED` for a cursor that missed nothing | open | 29 and 30 are fixed. 150 is open, if all copies of the segment were gone: `CursorExpiryTest` |
@@ -57,7 +57,7 @@ The ids are those of [the list of promises](../checks/promises.md).
 
 | Id | What | Verdict | Bugs, tests or argument |
 |---|---|---|---|
-| W1 | For its first seconds a minority with two replicas takes produces and commits | open, fixed in part | 83, `FreshMinorityTest`. Up to nine brokers a minority now refuses from the first instant (`QuorumGate`). With more, each request would have to hear from half of the roster; that was not built |
+| W1 | For its first seconds a minority with two replicas takes produces and commits | fixed | 83, at any size: `FreshMinorityTest`, `QuorumOfRowsTest` |
 | W2 | A commit just after a cut may be unknown | no bug | Its entry may have reached a majority, so no coordinator could truthfully refuse it. A stale one has no effect |
 | W3 | A fetch under way may bring earlier records | no bug | It began under a valid token, and is ordered before the change. No broker can recall what it has sent; its commit is fenced (`PermitTest`, `PausedCoordinatorTest`) |
 | W4 | One restored disk loses acknowledged records | open | As rows 1, 3 and 4: 109, for a snapshot of the whole machine |
@@ -124,7 +124,7 @@ two [at 100 brokers](failure-detector.md), 32 s in [the three stories](the-three
 | The last broker of a mistyped third zone cannot be removed | no bug | It cannot be told from the last broker of a real zone. The refusal gives the remedy, which `StrayZoneTest.theOnlyBrokerOfAMistypedThirdZoneIsRemovedAsTheRefusalSays` follows |
 | A fresh broker says "There is no cluster yet" | fixed | 143, `ClusterInitializerTest` |
 | Bug 117's broker may wait instead of stopping in a large cluster | no bug | It stops with 12 of 40 down (`RestoreOfALargeClusterTest.itStopsThoughManyOthersAreStillDown`). It waits only while the absent could outnumber those that are behind, and serves nothing meanwhile |
-| Three brokers accept 4,096 vnodes, and cannot carry them | **not settled** | `ClusterView.isFullForMetadata` no longer builds a map of all replica sets. It was not run again |
+| Three brokers accept 4,096 vnodes, and cannot carry them | fixed | Each leader searched the ring at every tick, and idle control loops took 90% of a core. They now take 53%, and [a kill stalls clients for 1.8 s](results/scale/many-vnodes.txt), against 0.8 s with 1,024 vnodes. It is a cost, so no test shows it |
 | A dialling broker does not check that its peer is a broker | fixed | 87 |
 | Splits copy a table of 100,000 producers | fixed | 36 (`ProducerBudgetTest`) |
 | One more stream for each connection of a full broker | fixed | 89 |
@@ -146,8 +146,8 @@ two [at 100 brokers](failure-detector.md), 32 s in [the three stories](the-three
 | One fast clock expels healthy members | no bug | A timeout can only be measured by some clock. The expelled member is fenced and joins again, so no answer is wrong (`MemberPromisesTest`) |
 | An unmounted directory that was once on the roster is not empty | fixed | 176: `UnmountedVolumesTest.evenIfEachHasRunWithoutItsVolumeBefore` |
 | `cluster status` does not call a stopping broker a problem; no alert covers a leaderless root | no bug | No document promises either. The status counts a root that does not answer in `underReplicated` |
-| Planning may stall the root's leader at 400 brokers | **not settled** | Not timed on real brokers |
-| A cut of two brokers drew 100,000 look-ups a second from 19,000 groups | **not settled** | Not run again |
+| Planning may stall the root's leader at 400 brokers | fixed | 190: `PlanningAtScaleTest` |
+| A cut of two brokers drew 100,000 look-ups a second from 19,000 groups | fixed | 191: `RetriesDuringACutTest`. The commit that never ended was a mistake of the scoring |
 | Some partial cuts, such as a dead broker and one cut link, stall produces for as long as they last | **not settled** | Seen on the simulator, and not diagnosed |
 | With every disk full and 1,500 topics failing over, reads timed out for 50 s | fixed | 183: `FullClusterStallTest` |
 | Random runs of a vnode's recovery lacked records | open | Of about 500, two had lost every replica of a segment, one of them silently (171). In four, a fresh minority had acknowledged records (83), and was then given up |

@@ -47,6 +47,16 @@ A figure in `README.md` or `docs/` must have its raw result here. The output of 
 `scale/waiting-readers.csv` sums up the runs of [three designs](../waiting-readers.md), at drafts of 7cf41209 (`--rate 0 --seconds 0 --recovery 36`) and of a7b83757 (`--disturbance PAUSE --seconds 4 --recovery 2`).
 Its frames, cores and connections are of the last 4 s before the pause, or before the end.
 
+These ran on eight cores of a virtual machine of 32 AMD EPYC cores, with other work on all of them. *Before* is 1ba2d6ed, and *after* is that with the fixes of bugs 83, 190 and 191.
+
+| In `scale/` | What ran |
+|---|---|
+| `gate-400-*.csv` | `keel-lab scale --topics 5 --rate 15`, for [bug 83](../bugs/83-first-seconds-of-a-minority.md). `two-gates` is a draft in which each loop made rounds of its own, and was stopped early |
+| `planning.txt` | The CPU time of `ReplicaPlanner.plan` on `PlannerFixture`, with every move made in its second round. Before, only the first four rounds were timed |
+| `many-vnodes.txt` | Real brokers with many vnodes each: idle, and then under a small `bench` with a kill from outside |
+| `cut-of-two-simulated.txt` | Each second of `RetriesDuringACutTest`'s cut, with 400 topics |
+| `eight-cores.jsonl` | Every `bench` run, in order. The first cut has 4,000 events a second and one fault, whose two brokers shared no vnode |
+
 In the files that have no `offered` column, "overload" is what is now `COSTLY_PACKETS`.
 `scale/simulated-400-*.csv` are runs of `keel-lab scale --topics 10 --rate 37.5`, [before and after](../failure-detector.md) the new failure detector. `scale/simulated-1000-*.csv` have `--brokers 1000 --topics 5 --rate 75`, at 9df3b8a7.
 `simulated-1000-zone-loss-with-audit.csv` is the same at 27925628, and `simulated-1000-profiles.txt` has profiles.

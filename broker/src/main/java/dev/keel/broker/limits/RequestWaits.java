@@ -19,6 +19,9 @@ public final class RequestWaits {
   /** How often a request waits for a leader before it is redirected. */
   public static final int MAX_LEADER_WAITS = 3;
 
+  /** How often a look-up waits for a leader while the only one is in a minority. */
+  public static final int MAX_MINORITY_WAITS = 12;
+
   /** For earlier requests that ask every writer of the same topic. */
   public static final Duration FAN_OUT_QUEUE = Duration.ofSeconds(1);
 
@@ -47,6 +50,9 @@ public final class RequestWaits {
     checkWithin(RequestTimeouts.CLIENT_REQUEST, untilLeader.plus(TOPIC_LAYOUT));
     checkWithin(RequestTimeouts.CLIENT_REQUEST, DATA_QUEUE.plus(APPEND_QUEUE));
     checkWithin(RequestTimeouts.CLIENT_REQUEST, DATA_QUEUE.plus(untilLeader));
+    checkWithin(
+        RequestTimeouts.CLIENT_REQUEST,
+        CONTROL_QUEUE.plus(LEADER.multipliedBy(MAX_MINORITY_WAITS)));
     checkWithin(RequestTimeouts.CALL, DATA_QUEUE.plus(REPAIR_READ_QUEUE));
     checkWithin(PERMIT_REVOCATION, untilLeader);
     checkWithin(TOPIC_LAYOUT, untilLeader.plus(FAN_OUT_QUEUE));

@@ -9,13 +9,13 @@ import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.Request.FindLeader;
 import dev.keel.runtime.KeyedWaiters;
 import dev.keel.runtime.Loop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +26,11 @@ final class LocalLeaderTable {
 
   private final Map<VnodeId, LeaderHint> known = new HashMap<>();
   private final VnodeEventLog events;
+  private final BooleanSupplier inMinority;
   private final KeyedWaiters<VnodeId> waiters;
 
-  LocalLeaderTable(Loop loop, VnodeEventLog events) {
+  LocalLeaderTable(Loop loop, VnodeEventLog events, BooleanSupplier inMinority) {
+    this.inMinority = inMinority;
     this.events = events;
     this.waiters = new KeyedWaiters<>(loop, Failure.notLeader(null));
   }
@@ -62,6 +64,14 @@ final class LocalLeaderTable {
   }
 
   void find(FindLeader request, Callback<LeaderHint> done) {
+    find(request, RequestWaits.MAX_MINORITY_WAITS, done);
+  }
+
+  /**
+   * A leader that keeps its term in a minority would refuse every call that waits for this answer,
+   * and each would ask again at once. So the answer waits longer, or until the minority ends.
+   */
+  private void find(FindLeader request, int waitsLeft, Callback<LeaderHint> done) {
     LeaderHint now = of(request.vnode());
     if (now != null && now.term().isAfter(request.suspectedTerm())) {
       done.ok(now);
@@ -71,7 +81,13 @@ final class LocalLeaderTable {
         request.vnode(),
         () -> {
           LeaderHint later = of(request.vnode());
-          done.complete(later != null ? Result.ok(later) : Result.failed(Failure.notLeader(null)));
+          if (later == null) {
+            done.fail(Failure.notLeader(null));
+          } else if (waitsLeft > 1 && inMinority.getAsBoolean()) {
+            find(request, waitsLeft - 1, done);
+          } else {
+            done.ok(later);
+          }
         });
   }
 

@@ -73,7 +73,9 @@ public final class VnodeHost {
     this.context = context;
     this.raft = raft;
     this.membership = membership;
-    this.leaders = new LocalLeaderTable(context.loop(), context.events());
+    this.leaders =
+        new LocalLeaderTable(
+            context.loop(), context.events(), () -> context.view().get().inMinority());
     this.sampler = new LedVnodeSampler(context, led, metrics);
     this.takingHandovers = new Deferred(context.loop(), this::takeHandovers);
   }
