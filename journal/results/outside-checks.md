@@ -94,3 +94,23 @@ The same options, by a third reader. Each was run once.
 | 4b158c97 | `outside --brokers 7 --zones`; load 7, 95 | 330002 | 25, of 20 kinds | 80,096 calls, 115,492 records | None. Waits: 0.2 s and 2.1 s |
 | 4b158c97 | `clients --target 2`; load 7, 73 | 330003 | 15: kill, stop, pause, cut and isolate, each of each broker | 428,488 records, 36,651 commits | **Failed** on T1, with no wrong answer. At pauses and isolations librdkafka waited 7.6 and 4.2 s, and Kafka's producer 7.7 and 3.4 (bug 78). **Other misses, not traced:** at stops, Kafka's producer 4.1, librdkafka 2.2 and Python's group 2.1; at a cut, Kafka's producer 2.5. Java waited at most 1.4, HTTP 1.8 and Node 2.0 |
 | 4b158c97 | `clients --brokers 5`; load 7, 95 | 330004 | 4: 2 each of restore, lost_vnode | 283,493 records stored | None. Reported only: at restores Kafka's producer waited 35.1 s, librdkafka 31.2 and other producers 14.4; at lost vnodes, up to 25.8 |
+
+## At 1ba2d6ed
+
+By a fourth reader, two or three runs at a time on twelve busy cores, with the same options. Each was run once.
+
+| Commit | Tool and options | Seed | Faults | Counts | Breaches |
+|---|---|---|---|---|---|
+| 1ba2d6ed | `outside --brokers 3`; load 5, 91 | 340001 | 18, of 16 kinds | 68,699 calls, 102,815 records | None |
+| 1ba2d6ed | `outside --brokers 5`; load 5, 97 | 340002 | 23, of 21 kinds | 84,640 calls, 123,327 records | None |
+| 1ba2d6ed | `outside --brokers 7 --zones`; load 91, 132 | 340003 | 23, of 19 kinds | 64,726 calls, 97,322 records | None |
+| 1ba2d6ed | `clients --target 2`; load 97, 78 | 340004 | 15: kill, stop, pause, cut and isolate, each of each broker | 441,152 records, 22,058 commits | **Failed** on T1, 20 times, with no wrong answer. At pauses and isolations librdkafka waited 7.8 and 3.9 s, and Kafka's producer 10.1 and 7.9 (bug 78). **Other misses, not traced:** Kafka's producer 13.3 at a kill, 11.9 at a stop and 5.0 at a cut; librdkafka up to 5.7; Python's group 4.0; HTTP 2.8; Node 2.7. Java waited at most 1.6 |
+| 1ba2d6ed | `outside --seconds 80 --brokers 3 --faults snapshot_ambush`; load 132, 134 | 340005 | 3: snapshot_ambush 2; term | 72,371 calls, 97,051 records | **Failed**, on 15 rules. **1,143 acknowledged records were lost, 32 were covered twice, and committed cursors moved back** ([bug 109](../bugs/109-rollback-without-a-witness.md)). A broker crashed three times ([bug 180](../bugs/180-witness-of-a-rollback-crashes.md)) |
+| 1ba2d6ed | `clients --brokers 5`; load 78, 115 | 340006 | 4: 2 each of restore, lost_vnode | 327,600 records stored | **Failed**, with no wrong answer. In the second restore the HTTP driver used up its 200 tries, of at most a second each, and stopped. All brokers were stopped twice in those 31 s. In the 13 s between, the Java producer's first answer took over 10 s, which was not traced |
+| 1ba2d6ed | `outside --brokers 5 --faults …`; load 134, 133 | 340007 | 12: pause 2; blackout, clock, full, kill_all, minority, outage, scatter, split_vnode, surge, wake_alone | 60,914 calls, 136,310 records | None. Waits: 1.4 s and 2.3 s |
+| 1ba2d6ed | `clients --secure`; load 133, 110 | 340009 | 8: revoke, kill, cut, reset, slow_link, new_token, renew, rotate | 592,861 records, 10,543 hostile requests | None |
+| 1ba2d6ed | `clients --brokers 5 --vnodes 2`; load 115, 99 | 340008 | 2: outage, two_disks | 180,167 records stored | None |
+| 1ba2d6ed | `clients --target 2`; load 99, 68 | 340010 | 16: cut_member, slow_members, freeze_member and kill_member, of each group | 654,052 records, 60,388 commits | None. Silent members' keys were served again in 8.9 to 11.1 s |
+| 1ba2d6ed | `outside --seconds 200 --brokers 3 --faults …`; load 110, 87 | 340011 | 23: kill 3; 2 each of full, kill_many; clone, congested, double, failing_disk, flip, flip_live, lossy, minority, namesake, old_disk, pause, relay, scatter, stutter, truncate, unlink | 64,064 calls, 89,037 records | None |
+| 1ba2d6ed | `clients --random 20`; load 70, 126 | 340012 | 20 of kill, pause, cut, isolate, two, blips, reset and member | 227,603 records, 20,825 commits | None; no `--target` was given. At one broker's fault Kafka's producer waited up to 10.8 s, librdkafka 4.2, and the others 3.6 |
+| 1ba2d6ed | `outside --seconds 180 --brokers 7 --faults …`; load 85, 118 | 340013 | 16: kill 4; bridge, flap, full, kill_all, kill_many, lose, old_ambush, one_way, remove_dead, replace, tangle, wipe | 61,277 calls, 89,644 records | None |
