@@ -148,7 +148,7 @@ two [at 100 brokers](failure-detector.md), 32 s in [the three stories](the-three
 | `cluster status` does not call a stopping broker a problem; no alert covers a leaderless root | no bug | No document promises either. The status counts a root that does not answer in `underReplicated` |
 | Planning may stall the root's leader at 400 brokers | fixed | 190: `PlanningAtScaleTest` |
 | A cut of two brokers drew 100,000 look-ups a second from 19,000 groups | fixed | 191: `RetriesDuringACutTest`. The commit that never ended was a mistake of the scoring |
-| Some partial cuts, such as a dead broker and one cut link, stall produces for as long as they last | **not settled** | Seen on the simulator, and not diagnosed |
+| Some partial cuts, such as a dead broker and one cut link, stall produces for as long as they last | fixed | 202: `CutLinksTest`. A vnode of which no two replicas reach each other still waits, since it has no majority |
 | With every disk full and 1,500 topics failing over, reads timed out for 50 s | fixed | 183: `FullClusterStallTest` |
 | Random runs of a vnode's recovery lacked records | open | Of about 500, two had lost every replica of a segment, one of them silently (171). In four, a fresh minority had acknowledged records (83), and was then given up |
 | A recovery chains a whole topic in one turn of the control loop | **not settled** | By reading, a very long history could stall it for good |

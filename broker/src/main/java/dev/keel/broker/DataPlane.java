@@ -1,5 +1,7 @@
 package dev.keel.broker;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.broker.access.AccessEnforcer;
 import dev.keel.broker.access.EndSigner;
 import dev.keel.broker.delivery.Subscriptions;
@@ -55,6 +57,7 @@ import dev.keel.runtime.access.Authenticator;
 import dev.keel.runtime.access.ByteQuota;
 import dev.keel.runtime.rpc.ConnectionPool;
 import dev.keel.runtime.rpc.FairQueue;
+import dev.keel.runtime.rpc.ForwardingCaller;
 import dev.keel.runtime.rpc.PeerDirectory;
 import dev.keel.runtime.rpc.RetryBudget;
 import dev.keel.runtime.rpc.RpcHandler;
@@ -82,6 +85,7 @@ final class DataPlane implements RpcHandler {
   private static final int TURN_DESCRIPTIONS = 8;
 
   private final Loop loop;
+  private final ConnectionPool peers;
   private final MajorityProof proof;
   private final QuorumGate quorumGate;
   private final TrafficMetrics traffic;
@@ -121,7 +125,7 @@ final class DataPlane implements RpcHandler {
       RpcHandler control,
       Consumer<DiskId> onOtherRing) {
     PeerDirectory directory = PeerDirectory.of(() -> view);
-    ConnectionPool peers =
+    this.peers =
         new ConnectionPool(loop, network, Plane.DATA, identity.disk(), watermarks, directory);
     ConnectionPool leaders =
         new ConnectionPool(loop, network, Plane.CONTROL, identity.disk(), watermarks, directory);
@@ -142,6 +146,7 @@ final class DataPlane implements RpcHandler {
             store,
             durableWatermarks,
             peers,
+            new ForwardingCaller(identity.disk(), peers, () -> requireNonNull(view)),
             router,
             traffic,
             metadata.maxSegmentRecords());
@@ -328,6 +333,7 @@ final class DataPlane implements RpcHandler {
       case Stop stop -> writers.stop(stop.segment(), stop.replyTo(done));
       case Fence fence -> replicaHandler.fence(fence.segment(), fence.replyTo(done));
       case FillCopy fill -> replicaHandler.fillCopy(fill, fill.replyTo(done));
+      case DataRequest.Forward<?> forward -> forward(caller, forward, map, done);
       case CompleteCopy completeCopy -> {
         auditor.keep(completeCopy.id());
         replicaHandler.completeCopy(completeCopy, completeCopy.replyTo(done));
@@ -354,6 +360,17 @@ final class DataPlane implements RpcHandler {
       case DataRequest.FindFirstRecord find -> FirstRecordScan.run(store, find, find.replyTo(done));
       case DataRequest.ReadClock read ->
           read.replyTo(done).ok(new DataRequest.ReadClock.Time(loop.wallMillis()));
+    }
+  }
+
+  private <R> void forward(
+      ServerConnection caller, DataRequest.Forward<R> forward, ClusterMap map, Callback<?> done) {
+    if (map.fencedSince(forward.from()) > 0) {
+      done.fail(Failure.FENCED);
+    } else if (forward.to().equals(identity.disk())) {
+      handle(caller, forward.request(), forward.replyTo(done));
+    } else {
+      peers.call(forward.to(), forward, forward.replyTo(done));
     }
   }
 

@@ -78,15 +78,11 @@ final class ClusterViewPublisher {
 
   /**
    * When over a third are slow, the cause is the load, and moving work about would only add to it.
+   * One that is degraded and not slow is in a minority, and its work must move however many are.
    */
   private static void ignoreSlownessIfWidespread(Map<DiskId, BrokerLiveness> liveness) {
     List<BrokerLiveness> up = liveness.values().stream().filter(BrokerLiveness::up).toList();
-    if (3
-            * up.stream()
-                .map(BrokerLiveness::condition)
-                .filter(each -> each.slow() || each.degraded())
-                .count()
-        > up.size()) {
+    if (3 * up.stream().filter(each -> each.condition().slow()).count() > up.size()) {
       liveness.replaceAll((disk, seen) -> seen.withoutDegraded());
     }
   }

@@ -144,6 +144,8 @@ final class CopyFetcher {
           request.until(),
           request.maxBytes(),
           read -> done.complete(read.map(batches -> new ReadCopy.Batches(batches, Bytes.EMPTY))));
+    } else if (request.urgent()) {
+      context.peersByAnyPath().call(source, request, done);
     } else {
       context.peers().call(source, request, done);
     }

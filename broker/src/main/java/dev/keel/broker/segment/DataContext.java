@@ -8,6 +8,7 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.SegmentDescriptor;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.rpc.ConnectionPool;
+import dev.keel.runtime.rpc.ForwardingCaller;
 import dev.keel.runtime.rpc.VnodeRouter;
 import dev.keel.storage.SegmentStore;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ public record DataContext(
     SegmentStore store,
     DurableWatermarks watermarks,
     ConnectionPool peers,
+    ForwardingCaller peersByAnyPath,
     VnodeRouter router,
     TrafficMetrics traffic,
     long maxSegmentRecords) {

@@ -2,10 +2,12 @@ package dev.keel.broker.segment;
 
 import dev.keel.broker.clock.TimestampClock;
 import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.AcknowledgedEnd;
 import dev.keel.protocol.segment.CopySummary;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 /** The segments that this boot of the broker is writing. */
 public final class SegmentWriters implements ConnectionPool.Listener {
   private static final long MAX_UNCOMMITTED_BYTES = 128 << 20;
+  private static final Failure NO_FOLLOWER =
+      Failure.refused(ErrorCode.UNAVAILABLE, "This broker reaches no follower of that segment.");
 
   private final DataContext context;
   private final Map<SegmentId, SegmentWriter> writing = new LinkedHashMap<>();
@@ -66,9 +70,11 @@ public final class SegmentWriters implements ConnectionPool.Listener {
     if (writer == null) {
       if (!isMine(segment)
           || context.predatesRecovery(request.descriptor())
-          || context.store().isFenced(segment.id())
-          || isMajorityUnreachable(segment.placement())) {
+          || context.store().isFenced(segment.id())) {
         return Result.failed(SegmentWriter.NOT_WRITER);
+      }
+      if (isMajorityUnreachable(segment.placement())) {
+        return Result.failed(NO_FOLLOWER);
       }
       writer = new SegmentWriter(context, this, request, maxRecordBytes);
       writing.put(segment.id(), writer);

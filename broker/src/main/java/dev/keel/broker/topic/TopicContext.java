@@ -11,6 +11,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.rpc.ConnectionPool;
+import dev.keel.runtime.rpc.ForwardingCaller;
 import dev.keel.runtime.rpc.RetryBudget;
 import java.util.function.Supplier;
 
@@ -31,6 +32,11 @@ public record TopicContext(
     Supplier<ClusterView> view) {
   public ClusterMap map() {
     return view.get().map();
+  }
+
+  /** The same connections, and a way round those that are cut. */
+  public ForwardingCaller replicasByAnyPath() {
+    return new ForwardingCaller(self, replicas, view);
   }
 
   /** Whether a broker is up according to both gossip and this broker's own connection. */

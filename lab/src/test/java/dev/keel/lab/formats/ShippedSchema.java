@@ -81,7 +81,8 @@ final class ShippedSchema {
   private static void addReplies(Class<?> request, SortedSet<String> lines) {
     if (request.isSealed()) {
       Stream.of(request.getPermittedSubclasses()).forEach(each -> addReplies(each, lines));
-    } else if (request != Request.Relay.class) { // Its reply is that of the request inside it.
+    } else if (request.getTypeParameters().length
+        == 0) { // Else it has the reply of the request inside it.
       var family = (ParameterizedType) request.getGenericInterfaces()[0];
       var reply = (Class<?>) family.getActualTypeArguments()[0];
       lines.add(nameOf(request) + " - reply " + nameOf(reply));

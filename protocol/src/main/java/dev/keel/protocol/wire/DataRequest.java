@@ -6,6 +6,7 @@ import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.BootHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
+import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.record.BatchFlags;
@@ -136,6 +137,20 @@ public sealed interface DataRequest<R> extends Request<R> {
   @Tag(108)
   record FillCopy(Segment segment, long end, DiskId source)
       implements DataRequest<Done>, BetweenBrokers {}
+
+  /**
+   * Has a third broker pass a request on, once, between two that cannot reach each other.
+   *
+   * @param from the first caller, whom {@code to} judges as if it had called itself
+   */
+  @Tag(190)
+  record Forward<R>(DiskId from, DiskId to, DataRequest<R> request)
+      implements DataRequest<R>, BetweenBrokers {
+    @Override
+    public Codec<R> replyCodec() {
+      return request.replyCodec();
+    }
+  }
 
   /** A task that a vnode keeps in its Raft log until a replica has done it. */
   sealed interface ReplicaTask extends DataRequest<Done>, BetweenBrokers {

@@ -112,7 +112,7 @@ public sealed interface Request<R>
   record RecoverVnode(VnodeId vnode, @Nullable VnodeRecoveryPlan accepted)
       implements Request<VnodeRecoveryPlan> {}
 
-  /** Has a replica make one attempt at a leader that it can reach and the caller cannot. */
+  /** Has a broker make one attempt at a leader that it can reach and the caller cannot. */
   @Tag(4)
   record Relay<R>(DiskId to, Request<R> request) implements Request<R>, BetweenBrokers {
     @Override

@@ -2,6 +2,8 @@ package dev.keel.runtime.rpc;
 
 import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.wire.Notice;
@@ -269,6 +271,23 @@ public final class ConnectionPool {
   /** Only a broker may have another pass its requests on. */
   boolean mayRelayThrough(DiskId peer) {
     return shared.self() != null && !shared.self().equals(peer);
+  }
+
+  /**
+   * A third broker to pass a call on, if gossip holds the peer to be up while the connection to it
+   * is down. It is drawn at random, so a caller that retries finds a way round the cut if any has
+   * one.
+   */
+  @Nullable DiskId forwarderTo(DiskId peer, ClusterView view) {
+    if (!isDown(peer) || !view.isUp(peer)) {
+      return null;
+    }
+    List<DiskId> others =
+        view.map().roster().stream()
+            .map(Broker::disk)
+            .filter(disk -> mayRelayThrough(disk) && view.isUp(disk) && !isDown(disk))
+            .toList();
+    return others.isEmpty() ? null : others.get(shared.loop().random().nextInt(others.size()));
   }
 
   /** Whether even a connection that needs no reports just now should subscribe to them. */

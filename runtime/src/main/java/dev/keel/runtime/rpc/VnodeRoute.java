@@ -37,7 +37,7 @@ final class VnodeRoute {
   private @Nullable LeaderHint hint;
 
   /**
-   * A replica that still followed the leader, when there was no connection to the leader from here.
+   * A broker that still reached the leader, when there was no connection to the leader from here.
    */
   private @Nullable DiskId relay;
 
@@ -164,12 +164,24 @@ final class VnodeRoute {
     if (failures >= replicas.size()) {
       router.reportLost();
     }
+    // The replicas that know the leader may all be cut off from here, though it is alive.
+    if (failures >= replicas.size() && failures % 2 == 1 && hint != null) {
+      DiskId forwarder = router.forwarderTo(hint.leader());
+      if (forwarder != null) {
+        var find = new Request.FindLeader(vnode, Term.NONE, List.of());
+        ask(forwarder, new Request.Relay<>(hint.leader(), find), failures);
+        return;
+      }
+    }
     Term suspectedTerm = hint == null ? Term.NONE : hint.term();
-    DiskId asked = nextReplica();
+    List<VnodeId> sameLeader = hint == null ? List.of() : router.vnodesWithSameLeader(hint);
+    ask(nextReplica(), new Request.FindLeader(vnode, suspectedTerm, sameLeader), failures);
+  }
+
+  private void ask(DiskId asked, Request<Request.FindLeader.Found> question, int failures) {
     connections.call(
         asked,
-        new Request.FindLeader(
-            vnode, suspectedTerm, hint == null ? List.of() : router.vnodesWithSameLeader(hint)),
+        question,
         result -> {
           if (result instanceof Result.Ok<Request.FindLeader.Found>(var found)) {
             onLeaderFound(found.leader(), asked);

@@ -30,6 +30,7 @@ public final class VnodeRouter {
   private final RetryBudget retries;
   private final Map<VnodeId, VnodeRoute> routes = new LinkedHashMap<>();
   private @Nullable ClusterMap map;
+  private @Nullable ClusterView lastView;
   private long mapEpoch;
   private List<LeaderHint> viewedLeaders = List.of();
   private Runnable onLost = () -> {};
@@ -61,6 +62,7 @@ public final class VnodeRouter {
 
   /** Applies a newer view of the cluster. There must be one before the first call. */
   public void update(ClusterView view) {
+    lastView = view;
     if (map == null || mapEpoch < view.map().epoch()) {
       map = view.map();
       mapEpoch = map.epoch();
@@ -174,6 +176,10 @@ public final class VnodeRouter {
             other -> other != null && other.leader().equals(hint.leader()) && !other.equals(hint))
         .map(LeaderHint::vnode)
         .toList();
+  }
+
+  @Nullable DiskId forwarderTo(DiskId peer) {
+    return lastView == null ? null : connections.forwarderTo(peer, lastView);
   }
 
   void reportNewTerm() {

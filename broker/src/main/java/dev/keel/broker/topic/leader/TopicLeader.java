@@ -138,7 +138,7 @@ public final class TopicLeader {
               taskRunner.wake();
               rereplicator.noteSealed(segment);
             });
-    this.opener = new SegmentOpener(context, sealer, open);
+    this.opener = new SegmentOpener(context, placer, sealer, open);
     this.writerFailover = new WriterFailover(context, sealer, opener, taskRunner);
     this.locator = new SegmentLocator(context, opener);
     this.positionResolver = new PositionResolver(context, opener, locator);

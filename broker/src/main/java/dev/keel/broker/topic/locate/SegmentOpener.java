@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.monitoring.SealReason;
 import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.placement.SegmentPlacer;
 import dev.keel.broker.topic.seal.SegmentSealer;
 import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.Topic;
@@ -30,12 +31,15 @@ import java.util.Set;
  */
 public final class SegmentOpener {
   private final TopicContext context;
+  private final SegmentPlacer placer;
   private final SegmentSealer sealer;
   private final Set<SegmentId> open;
   private final Map<SegmentId, List<Callback<Done>>> opening = new HashMap<>();
 
   /** {@code open} holds the segments known to be open, and loses those that are sealed. */
-  public SegmentOpener(TopicContext context, SegmentSealer sealer, Set<SegmentId> open) {
+  public SegmentOpener(
+      TopicContext context, SegmentPlacer placer, SegmentSealer sealer, Set<SegmentId> open) {
+    this.placer = placer;
     this.context = context;
     this.sealer = sealer;
     this.open = open;
@@ -119,12 +123,23 @@ public final class SegmentOpener {
         .call(
             range.writer(),
             request,
-            done.delegateFailure(
+            Callback.of(
                 progress -> {
                   if (context.topics().isActive(topic, range)) {
                     open.add(range.id());
                   }
                   done.ok(progress);
+                },
+                failure -> {
+                  if (isCutOffFromOthers(range.writer(), failure)) {
+                    placer.avoid(range.writer());
+                  }
+                  done.fail(failure);
                 }));
+  }
+
+  /** Only its refusal shows this, since it looks fit from here. */
+  private boolean isCutOffFromOthers(DiskId writer, Failure failure) {
+    return failure.code() == ErrorCode.UNAVAILABLE && !context.replicas().isDown(writer);
   }
 }

@@ -6,6 +6,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.WriteLoads;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.SegmentId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -24,8 +25,10 @@ import java.util.stream.Stream;
  * takes load with no data moved. The {@link FollowerSelector} chooses the followers.
  */
 public final class SegmentPlacer {
+  private static final Duration AVOID_FOR = Duration.ofSeconds(10);
 
   private final TopicContext context;
+  private final Map<DiskId, Long> avoidedUntilNanos = new HashMap<>();
 
   /** About how many of this vnode's active segments each broker writes. */
   private Map<DiskId, Integer> segmentsByWriter;
@@ -46,10 +49,15 @@ public final class SegmentPlacer {
     preferredAfter.remove(segment);
   }
 
+  /** Makes a broker the last choice of writer for a while. */
+  public void avoid(DiskId writer) {
+    avoidedUntilNanos.put(writer, context.loop().nanoTime() + AVOID_FOR.toNanos());
+  }
+
   /**
-   * Places {@code count} segments. It prefers writers that have the fewest of {@code siblings},
-   * then those that are not overloaded, and then those that have the fewest of this vnode's
-   * segments.
+   * Places {@code count} segments. Of the writers that are not avoided, it prefers those with the
+   * fewest of {@code siblings}, then those that are not overloaded, and then those that have the
+   * fewest of this vnode's segments.
    *
    * @param predecessors the segments that these follow
    */
@@ -64,8 +72,10 @@ public final class SegmentPlacer {
     WriteLoads loads = WriteLoads.in(context.view().get());
     Set<DiskId> preferred = new HashSet<>();
     predecessors.stream().map(preferredAfter::get).filter(Objects::nonNull).forEach(preferred::add);
+    avoidedUntilNanos.values().removeIf(until -> context.loop().nanoTime() - until >= 0);
     Comparator<DiskId> leastUsed =
-        Comparator.<DiskId, Boolean>comparing(disk -> !preferred.contains(disk))
+        Comparator.<DiskId, Boolean>comparing(avoidedUntilNanos::containsKey)
+            .thenComparing(disk -> !preferred.contains(disk))
             .thenComparingInt(disk -> inTopic.getOrDefault(disk, 0))
             .thenComparing(loads::isOverloaded)
             .thenComparingInt(disk -> segmentsByWriter.getOrDefault(disk, 0));

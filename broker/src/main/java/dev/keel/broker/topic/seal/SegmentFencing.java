@@ -8,9 +8,9 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.DataRequest.Fence;
 import dev.keel.protocol.wire.DataRequest.FillCopy;
-import dev.keel.runtime.rpc.ConnectionPool;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,7 +30,12 @@ import org.jspecify.annotations.Nullable;
  * only one replica has, so they are copied to a majority before anyone is shown them.
  */
 final class SegmentFencing {
-  private final ConnectionPool replicas;
+  /** Makes one attempt at a replica. */
+  interface Caller {
+    <R> void call(DiskId replica, DataRequest<R> request, Callback<R> done);
+  }
+
+  private final Caller replicas;
   private final Segment segment;
   private final Runnable onFence;
   private final Callback<SegmentEnd> done;
@@ -41,8 +46,7 @@ final class SegmentFencing {
   private int failures;
 
   /** {@code onFence} runs for each replica that has flushed its fence. */
-  SegmentFencing(
-      ConnectionPool replicas, Segment segment, Runnable onFence, Callback<SegmentEnd> done) {
+  SegmentFencing(Caller replicas, Segment segment, Runnable onFence, Callback<SegmentEnd> done) {
     this.replicas = replicas;
     this.segment = segment;
     this.onFence = onFence;

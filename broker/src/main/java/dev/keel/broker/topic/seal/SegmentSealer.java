@@ -157,9 +157,12 @@ public final class SegmentSealer {
         Callback.of(
             done -> onSealCommitted(sealJob),
             failure -> context.retries().after(failures + 2, () -> retry(sealJob, failures + 1)));
+    // A dead writer seems up to gossip for a while, and its failover must not all be forwarded.
+    SegmentFencing.Caller replicas =
+        failures == 0 ? context.replicas()::call : context.replicasByAnyPath()::call;
     Gather.all(
         sealJob.ranges,
-        (range, found) -> findEnd(sealJob.topic, range, found),
+        (range, found) -> findEnd(sealJob.topic, range, replicas, found),
         finished.<List<SegmentEnd>>delegateFailure(ends -> commit(sealJob, ends, finished)));
   }
 
@@ -186,7 +189,8 @@ public final class SegmentSealer {
                 failure -> findEnds(sealJob, failures)));
   }
 
-  private void findEnd(Topic topic, ActiveRange range, Callback<SegmentEnd> done) {
+  private void findEnd(
+      Topic topic, ActiveRange range, SegmentFencing.Caller replicas, Callback<SegmentEnd> done) {
     Segment segment = range.segment();
     Callback<SegmentEnd> orFromSurvivors =
         Callback.of(
@@ -200,8 +204,7 @@ public final class SegmentSealer {
             });
     Runnable fence =
         () ->
-            new SegmentFencing(
-                    context.replicas(), segment, () -> noteFence(topic, range), orFromSurvivors)
+            new SegmentFencing(replicas, segment, () -> noteFence(topic, range), orFromSurvivors)
                 .start();
     if (context.replicas().isDown(range.writer())) {
       fence.run();

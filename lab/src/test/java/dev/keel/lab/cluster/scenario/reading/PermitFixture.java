@@ -6,6 +6,7 @@ import dev.keel.client.Start;
 import dev.keel.client.internal.group.GroupCalls;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.scenario.fixture.ForwardedCalls;
 import dev.keel.lab.cluster.scenario.fixture.OpenStream;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.lab.cluster.scenario.fixture.ResponseWatcher;
@@ -56,6 +57,7 @@ abstract class PermitFixture {
   /** Leaves the topic's leader and the coordinator only this one of the segment's followers. */
   void cutOffAllBut(int reachable) {
     List<SimBroker> followers = keepersOf(segment).subList(1, 3);
+    ForwardedCalls.block(cluster);
     cluster
         .world()
         .partition(

@@ -8,6 +8,7 @@ import dev.keel.common.ErrorCode;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.scenario.fixture.ForwardedCalls;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.group.FetchClaim;
 import dev.keel.protocol.group.GroupName;
@@ -122,6 +123,7 @@ class FencingRulesTest {
     var dead = cluster.withDisk(placement.writer()).machine();
     var behind = cluster.withDisk(placement.followers().get(0)).machine();
     var ahead = cluster.withDisk(placement.followers().get(1)).machine();
+    ForwardedCalls.block(cluster);
     cluster.world().cut(dead, behind);
     cluster.publish(topic, "a1");
     dead.cutPower();
