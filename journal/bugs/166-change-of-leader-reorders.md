@@ -7,6 +7,7 @@
 **Fix:** the listeners fence each other at the writers (`PlainStream`). Such batches now go through a named producer, one for each topic and client id. A listener takes that name in the topic's vnode (`TakeName`), which raises its floor
 above all that the last holder may send, so a writer refuses the old holder's records once it has one of the new. Before each send the listener asks whether it still holds the name.
 A batch may also lie unread in a socket while the name goes elsewhere. So a listener that takes the name from another refuses the batches of the connections that it had by then, and closes those. No clock is involved.
+The error is not NOT_LEADER_OR_FOLLOWER, after which librdkafka resends even with `retries=0`: with that, five of ten such producers were still reordered over nine pauses of real brokers, and without it none.
 
 Undoing 125 would not have done: librdkafka then drops its connection at each change of leader, and the batch that it gives up is still stored late.
 

@@ -8,7 +8,8 @@
 
 **Open:** Kafka's producers at a listener that is *frozen*, or that they cannot reach, if their timeouts are long. Since [bug 125](125-node-0-flips.md) the others name a live leader within a second, so a producer no longer dials the frozen one again and again.
 With the check's timeouts of 3 s, the longest wait fell from 13.2 s to 5.1 s, and was mostly 3.1 s in Java and 4.0 s in librdkafka, which looks at its timeouts once a second.
-What remains no broker can shorten. A batch in flight is resent only when its connection ends or its timeout passes, and later batches must wait for it. A frozen machine ends no connection, and no message from another broker makes a producer give one up.
+What remains no broker can shorten. A batch in flight is resent only when its connection ends or its timeout passes, and later batches must wait for it. A frozen machine ends no connection, and a producer need have none to another broker, which could then tell it nothing.
+Two partial remedies were not built. librdkafka, but not the Java producer, gives a connection up if another listener, which it happens to ask, moves that node's address. And a second process could end the connections of a frozen one, but not those of a frozen machine.
 With the [documented settings](../../docs/from-kafka.md#producers), in a copy of the check, both producers waited at most 1.2 s over three pauses and three isolations. The defaults are 30 s and 60 s.
 
 **Test:** `IsolationTest`, `CutOffListenerIT`, and the failover tests of `test_progress.py` and `progress.test.js`. `FrozenListenerIT` shows what is open.

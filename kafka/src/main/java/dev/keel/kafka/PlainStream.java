@@ -28,10 +28,13 @@ import org.jspecify.annotations.Nullable;
  * that the producer sent later is then in the same tenure or a later one.
  */
 final class PlainStream {
-  /** Kafka's producers are told that the listener does not lead, and reconnect. */
+  /**
+   * It is not answered with NOT_LEADER_OR_FOLLOWER, after which librdkafka resends even if it may
+   * not retry. The end of its connection makes a producer ask for the leader.
+   */
   private static final Failure LEADER_CHANGED =
       Failure.refused(
-          ErrorCode.BAD_REQUEST,
+          ErrorCode.UNAVAILABLE,
           "The leader has changed, and another may have stored later records of this producer.");
 
   private record Arrival(

@@ -92,7 +92,7 @@ class PlainProduceTest {
     assertThat(cluster.await(send(first, "a3"))).isEqualTo(Errors.NONE);
     slow.machine().resume();
 
-    assertThat(cluster.await(late)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(cluster.await(late)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
     assertThat(stored()).containsExactly("a1", "a3");
   }
 
