@@ -3,6 +3,8 @@ package dev.keel.client.internal.subscribe;
 import dev.keel.client.ReadRecord;
 import dev.keel.client.Subscriber;
 import dev.keel.common.Bytes;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -138,9 +140,19 @@ final class KeyedDispatcher {
         },
         thrown -> {
           idleHandlers++;
-          failed(queue, thrown);
+          failed(queue, printable(thrown));
           dispatch();
         });
+  }
+
+  /** An exception's message is the application's code, and a throw here would stop the client. */
+  private static Throwable printable(Throwable thrown) {
+    try {
+      thrown.printStackTrace(new PrintWriter(Writer.nullWriter()));
+      return thrown;
+    } catch (RuntimeException | StackOverflowError unprintable) {
+      return new IllegalStateException("A " + thrown.getClass().getName() + " cannot be printed.");
+    }
   }
 
   private void failed(KeyQueue queue, Throwable thrown) {

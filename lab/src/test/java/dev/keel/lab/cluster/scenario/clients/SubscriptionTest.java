@@ -66,6 +66,25 @@ class SubscriptionTest {
     assertThat(uncommitted()).isEmpty();
   }
 
+  @Test
+  void anExceptionThatCannotBePrintedIsAFailureLikeAnyOther() {
+    cluster.createTopic("dead");
+    cluster.publish("arrivals", "a1");
+    var unprintable =
+        new IllegalStateException() {
+          @Override
+          public String getMessage() {
+            throw new NullPointerException();
+          }
+        };
+
+    subscribe(DEAD_LETTERS, value -> CompletableFuture.failedFuture(unprintable));
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(attempts).hasSize(3);
+    assertThat(cluster.readValues("dead", Start.EARLIEST)).containsExactly("a1");
+  }
+
   /** Seeds 1520, 2780, 12440 and 16876 once waited up to 8 s here. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
