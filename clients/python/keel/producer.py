@@ -1,7 +1,9 @@
+import logging
 import threading
 import uuid
 from collections import deque
 from concurrent.futures import Future
+from itertools import repeat
 from typing import NamedTuple, Optional, Union
 
 from . import keel_pb2
@@ -184,12 +186,15 @@ class Producer:
         with self._changed:
             self._buffered_bytes -= sum(pending.size for pending in records)
             self._changed.notify_all()
-        if error:
-            for pending in records:
-                pending.future.set_exception(error)
-        else:
-            for pending, record_id in zip(records, ids):
-                pending.future.set_result(record_id or None)
+        for pending, record_id in zip(records, repeat(None) if error else ids):
+            try:
+                if error:
+                    pending.future.set_exception(error)
+                else:
+                    pending.future.set_result(record_id or None)
+            except BaseException:
+                # A future logs a callback's Exception, but SystemExit would end this thread.
+                logging.getLogger("keel").exception("A callback of a send has failed.")
         with self._changed:
             if error:
                 flushes = [report for sent, report in self._flushes if sent > self._completed]
