@@ -65,7 +65,8 @@ export class Consumer implements AsyncIterable<Batch> {
    * the member must commit before it can go on.
    */
   poll({ maxRecords = 500, waitMs = 1000 }: PollOptions = {}): Promise<Batch> {
-    return this.#exclusively(() => this.#poll(maxRecords, waitMs));
+    const ended = () => this.#membership.endHeartbeatsIn(this.#options.maxPollIntervalMs);
+    return this.#exclusively(() => this.#poll(maxRecords, waitMs).finally(ended));
   }
 
   /**

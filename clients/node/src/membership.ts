@@ -44,6 +44,10 @@ export class Membership {
   /** Joins, unless it is a member, and sends heartbeats for so long from then. */
   async keepFor(durationMs: number): Promise<void> {
     this.#current ??= await this.#brokers.call(Keel.Join, this.#join, this.left);
+    this.endHeartbeatsIn(durationMs);
+  }
+
+  endHeartbeatsIn(durationMs: number): void {
     this.#heartbeatsEnd = performance.now() + durationMs;
   }
 

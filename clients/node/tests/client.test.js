@@ -1,6 +1,7 @@
 // What only this client has. The lab's ClientScenariosIT runs these against the cluster in KEEL_GRPC.
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Metadata, Server, ServerCredentials, status } from "@grpc/grpc-js";
 import { Client } from "keel-client";
 import { Keel } from "../dist/methods.js";
@@ -64,12 +65,16 @@ test("a commit may not overlap a poll, and closing ends a waiting poll", async (
 });
 
 /** A broker that delivers one record for each poll, and fails the commits with these errors. */
-async function consumerWhoseCommitsFail(context, ...errors) {
+async function scriptedConsumer(context, errors, options) {
+  const broker = { heartbeats: 0 };
   const membership = (_, respond) => respond(null, { member: {}, token: {} });
   const server = new Server();
   server.addService(Keel, {
     Join: membership,
-    Heartbeat: membership,
+    Heartbeat(call, respond) {
+      broker.heartbeats++;
+      membership(call, respond);
+    },
     Leave: (_, respond) => respond(null, {}),
     Consume: (call) => call.on("data", () => call.write({ records: [{}], cursor: "after" })),
     Commit(_, respond) {
@@ -83,7 +88,11 @@ async function consumerWhoseCommitsFail(context, ...errors) {
   );
   const scripted = new Client(`127.0.0.1:${port}`);
   context.after(() => scripted.close().finally(() => server.forceShutdown()));
-  const consumer = await scripted.consumer("billing", ["arrivals"]);
+  return { consumer: await scripted.consumer("billing", ["arrivals"], options), broker };
+}
+
+async function consumerWhoseCommitsFail(context, ...errors) {
+  const { consumer } = await scriptedConsumer(context, errors);
   await consumer.poll();
   return consumer;
 }
@@ -130,4 +139,14 @@ test("with no broker, a full buffer refuses more until its records have timed ou
 
   await Promise.all(buffered);
   await unconnected.close();
+});
+
+test("the poll interval counts from the poll's end, and not from its wait", async (context) => {
+  const { consumer, broker } = await scriptedConsumer(context, [], { maxPollIntervalMs: 100 });
+  await consumer.poll({ waitMs: 60_000 });
+  const before = broker.heartbeats;
+
+  await sleep(3500);
+
+  assert.ok(broker.heartbeats <= before + 1);
 });

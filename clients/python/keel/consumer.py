@@ -62,6 +62,12 @@ class Consumer:
 
         It also gives none, early, when the member must commit before it can go on.
         """
+        try:
+            return self._poll(max_records, wait)
+        finally:
+            self._polled = time.monotonic()
+
+    def _poll(self, max_records, wait):
         request = keel_pb2.ConsumeRequest(wait_ms=int(1000 * wait), skip_expired=self._skip_expired)
         self._undecided_commit = None
         while True:

@@ -3,6 +3,9 @@
 The lab's ClientScenariosIT runs these.
 """
 
+import sys
+import threading
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
@@ -17,7 +20,8 @@ class ScriptedBroker(grpc.GenericRpcHandler):
 
     def __init__(self, commit_errors):
         self.commit_errors = list(commit_errors)
-        self.joins = 0
+        self.joins = self.heartbeats = 0
+        self.may_produce = threading.Event()
 
     def service(self, details):
         method = details.method.rpartition("/")[2]
@@ -27,6 +31,10 @@ class ScriptedBroker(grpc.GenericRpcHandler):
 
     def _answer(self, method, call):
         self.joins += method == "Join"
+        self.heartbeats += method == "Heartbeat"
+        if method == "Produce":
+            self.may_produce.wait()
+            return keel_pb2.ProduceResponse(ids=["id"]).SerializeToString()
         if method == "Commit" and self.commit_errors:
             code, outcome = self.commit_errors.pop(0).split()
             call.set_trailing_metadata([("keel-code", code), ("keel-outcome", outcome)])
@@ -91,6 +99,24 @@ class ClientTest(unittest.TestCase):
 
         self.assert_fails(consumer.poll, "CLOSED refused")
         self.assertEqual(self.broker.joins, 1)
+
+    def test_the_poll_interval_counts_from_the_polls_end_and_not_from_its_wait(self):
+        consumer = self.connect().consumer("billing", ["arrivals"], max_poll_interval=0.1)
+        consumer.poll(wait=60)
+        before = self.broker.heartbeats
+
+        time.sleep(3.5)
+
+        self.assertLessEqual(self.broker.heartbeats, before + 1)
+
+    def test_a_callback_that_exits_does_not_stop_the_producer(self):
+        producer = self.connect().producer("arrivals")
+        first = producer.send("ship-7", "docked")
+        first.add_done_callback(lambda _: sys.exit(1))
+        self.broker.may_produce.set()
+        first.result(30)
+
+        self.assertEqual(producer.send("ship-7", "sailed").result(30), "id")
 
     def test_none_is_not_stored_as_an_empty_key_or_value(self):
         producer = self.connect().producer("arrivals")
