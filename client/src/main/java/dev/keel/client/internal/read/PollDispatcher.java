@@ -78,6 +78,7 @@ public final class PollDispatcher {
   private final Loop loop;
   private final RecordStreams streams;
   private final Owner owner;
+  private final ReadAhead readAhead;
   private final Deferred pollCheck;
   private final DeadlineTimer deadlineTimer;
   private final FetchBuffer fetchBuffer = new FetchBuffer();
@@ -98,7 +99,14 @@ public final class PollDispatcher {
     this.loop = session.loop();
     this.streams = streams;
     this.owner = owner;
-    this.pollCheck = new Deferred(loop, this::tryCompletePoll);
+    this.readAhead = new ReadAhead(streams, () -> isPolled() && fetchBuffer.records() == 0);
+    this.pollCheck =
+        new Deferred(
+            loop,
+            () -> {
+              tryCompletePoll();
+              readAhead.reopenSome();
+            });
     this.deadlineTimer = new DeadlineTimer(loop, this::tryCompletePoll);
   }
 
@@ -221,6 +229,10 @@ public final class PollDispatcher {
     return owner.memberToken();
   }
 
+  ReadAhead readAhead() {
+    return readAhead;
+  }
+
   void halted(Failure failure) {
     owner.halted(this, failure);
   }
@@ -329,6 +341,11 @@ public final class PollDispatcher {
     answer(waiting, Result.ok(records));
     if (!waiting.isCancelled()) {
       interrupted = false;
+      if (readAhead.isExhausted()) {
+        fetchBuffer
+            .fetchers()
+            .forEach(each -> read(each.topic(), each.id(), each.consumedPosition()));
+      }
     } else if (!records.isEmpty()) {
       for (int i = 0; i < before.length; i++) {
         read(fetchers.get(i).topic(), fetchers.get(i).id(), before[i]);

@@ -77,6 +77,14 @@ final class RecordStream {
     return number;
   }
 
+  TopicFetcher fetcher() {
+    return fetcher;
+  }
+
+  boolean awaitsFirstBatch() {
+    return open && !hasReceived;
+  }
+
   SegmentLocation location() {
     return location;
   }
@@ -124,6 +132,10 @@ final class RecordStream {
   }
 
   void receive(Notice.Deliver delivery) {
+    if (!delivery.runs().isEmpty() && !fetcher.readAhead().admits(delivery.weight())) {
+      fetcher.pause(this);
+      return;
+    }
     if (delivery.signedEnd() != null) {
       session.signedEnds().add(delivery.signedEnd());
     }
@@ -139,7 +151,12 @@ final class RecordStream {
    */
   void consumed(int bytes) {
     consumedBytes += bytes;
-    if (open && consumedBytes >= windowBytes / 2) {
+    if (!open || consumedBytes < windowBytes / 2) {
+      return;
+    }
+    if (fetcher.readAhead().hasPaused()) {
+      fetcher.pause(this); // It has had its turn.
+    } else {
       int growthBytes = Math.clamp(fetcher.shareBytes() - windowBytes, 0, consumedBytes);
       session.connections().tell(source, new Notice.Grant(number, consumedBytes + growthBytes));
       windowBytes += growthBytes;

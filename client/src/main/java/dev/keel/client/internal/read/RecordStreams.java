@@ -25,6 +25,7 @@ public final class RecordStreams implements ConnectionPool.Listener {
 
   private int count;
   private long lastNumber;
+  private long bufferedBytes;
 
   public RecordStreams(ClientSession session) {
     this.session = session;
@@ -34,6 +35,15 @@ public final class RecordStreams implements ConnectionPool.Listener {
   /** How far a new stream may run ahead of its application: the less, the more there are. */
   int shareBytes() {
     return SHARED_BYTES / (count + 1);
+  }
+
+  /** What all of this client's readers and members have fetched and not yet polled. */
+  long bufferedBytes() {
+    return bufferedBytes;
+  }
+
+  void addBufferedBytes(long change) {
+    bufferedBytes += change;
   }
 
   long add(RecordStream recordStream) {

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches some keys of one topic, following them from segment to segment. Each key is either on one
- * stream or waiting to be located, and a stream's keys are located afresh only when it has ended.
- * So a key's records arrive in order, whatever splits, merges or fails.
+ * stream, open or paused, or waiting to be located, and a stream's keys are located afresh only
+ * when it has ended. So a key's records arrive in order, whatever splits, merges or fails.
  */
 final class TopicFetcher {
   private static final int BUFFER_BYTES = 8 << 20;
@@ -94,6 +94,7 @@ final class TopicFetcher {
   /** Whether all readable records have arrived. */
   boolean isCaughtUp() {
     return unlocated.isEmpty()
+        && !readAhead().hasPaused()
         && recordStreams.values().stream().allMatch(RecordStream::isCaughtUp);
   }
 
@@ -129,18 +130,39 @@ final class TopicFetcher {
     closed = true;
     recordStreams.values().forEach(RecordStream::cancel);
     recordStreams.clear();
+    readAhead().forget(this);
+    readAhead().add(-bufferedBytes);
+    bufferedBytes = 0;
+  }
+
+  ReadAhead readAhead() {
+    return dispatcher.readAhead();
+  }
+
+  void pause(RecordStream recordStream) {
+    recordStream.cancel();
+    recordStreams.remove(recordStream.location().segment());
+    readAhead().pause(recordStream);
+    dispatcher.recheckPoll();
+  }
+
+  RecordStream reopen(RecordStream paused) {
+    int windowBytes = Math.min(shareAmong(recordStreams.size() + 1), INITIAL_WINDOW_BYTES);
+    return open(paused.location(), paused.reached(), paused.successors(), true, windowBytes);
   }
 
   /** Only a new stream's first batch resets the backoff: the other streams were not failing. */
   void received(FetchedBatch fetchedBatch, boolean firstOfStream) {
     failures = firstOfStream ? 0 : failures;
     bufferedBytes += fetchedBatch.weight();
+    readAhead().add(fetchedBatch.weight());
     dispatcher.add(fetchedBatch);
   }
 
   void consumed(int bytes) {
     boolean wasHeldBack = bufferedBytes >= MIN_WINDOW_BYTES;
     bufferedBytes -= bytes;
+    readAhead().add(-bytes);
     if (wasHeldBack) {
       locateSoon();
     }
@@ -175,6 +197,9 @@ final class TopicFetcher {
   private void markUnlocated(RecordStream recordStream) {
     recordStreams.remove(recordStream.location().segment());
     unlocated = unlocated.max(recordStream.reached());
+    if (readAhead().hasPaused()) {
+      dispatcher.recheckPoll(); // It is another stream's turn.
+    }
   }
 
   private void failed(Failure failure) {
@@ -230,23 +255,34 @@ final class TopicFetcher {
     for (SegmentLocation location : found.locations()) {
       StepFunction from = location.keys().select(unlocated);
       unlocated = KeySet.ALL.minus(location.keys()).select(unlocated);
-      // After a merge the halves arrive one by one. One stream for both lets their cursor be one
-      // step.
-      RecordStream earlier = recordStreams.get(location.segment());
-      if (earlier != null) {
-        earlier.cancel();
-        from = from.max(earlier.reached());
-      }
-      RecordStream recordStream =
-          new RecordStream(session, streams, this, location, sourceOf(location), from, windowBytes);
-      recordStream.setSuccessors(found.successors().getOrDefault(location.segment(), List.of()));
-      if (remembered) {
-        recordStream.markRemembered();
-      }
-      recordStreams.put(location.segment(), recordStream);
-      recordStream.open(dispatcher.memberToken());
+      var successors = found.successors().getOrDefault(location.segment(), List.of());
+      open(location, from, successors, remembered, windowBytes);
     }
     locateSoon();
+  }
+
+  private RecordStream open(
+      SegmentLocation location,
+      StepFunction from,
+      List<SegmentLocation> successors,
+      boolean remembered,
+      int windowBytes) {
+    // After a merge the halves arrive one by one. One stream for both lets their cursor be one
+    // step.
+    RecordStream earlier = recordStreams.get(location.segment());
+    if (earlier != null) {
+      earlier.cancel();
+      from = from.max(earlier.reached());
+    }
+    RecordStream recordStream =
+        new RecordStream(session, streams, this, location, sourceOf(location), from, windowBytes);
+    recordStream.setSuccessors(successors);
+    if (remembered) {
+      recordStream.markRemembered();
+    }
+    recordStreams.put(location.segment(), recordStream);
+    recordStream.open(dispatcher.memberToken());
+    return recordStream;
   }
 
   private int shareAmong(int count) {
