@@ -8,7 +8,7 @@ A row that is **not settled** has no verdict yet, and so no bug's number or mark
 | Row | What | Verdict | Bugs, tests or argument |
 |---|---|---|---|
 | 1 | A disk loses its last flushed writes, or its journal's end and watermark | fixed | 1: `PowerCutAndDamageTest`, `JournalTailAndWatermarkTest` |
-| 2 | A vnode or the root that loses two replicas is never rebuilt | fixed | 43 (`LostVnodeTest`, `StaleSurvivorTest`, `RecoveryLossesTest`, `LostDisksIT.lostVnodes`), also with all three lost; the root is 130. 172 is fixed. 171 and 181 are open |
+| 2 | A vnode or the root that loses two replicas is never rebuilt | fixed | 43 (`LostVnodeTest`, `StaleSurvivorTest`, `RecoveryLossesTest`, `LostDisksIT.lostVnodes`), also with all three lost; the root is 130. 171, 172 and 181 are fixed |
 | 3 | A restored disk serves before it is caught | open | 109. Fixed for copied files and for a volume on the same machine (`CopiedDirectoryTest`, `RolledBackRaftEntryTest`), and no id or segment's number is used twice (98, 110, 180). Open for a snapshot of the whole machine (`LateRollbackTest`) |
 | 4 | Such a tail is dropped unreported | fixed | 116, 12, 13, 20: `OrphanedTailTest`, `LateOrphanedTailTest`, `YoungOrphanedTailTest`. Removing a dead holder is the operator's word, and its tail is listed if it returns |
 | 5 | A sealed segment with no whole copy stops its keys' readers | fixed | 44: `revive` cuts it and records a gap (`LostSegments`); `SimulationTest` demands `majority_losses` of sealed segments |
@@ -19,7 +19,7 @@ A row that is **not settled** has no verdict yet, and so no bug's number or mark
 | 10 | For its first seconds a minority with two replicas takes produces and commits | fixed | 83, at any size: `FreshMinorityTest`, `QuorumOfRowsTest` |
 | 11 | A drained broker's removal waits for an operator | fixed | 20: `ClearedTailTest`, `DismissedTailTest` |
 | 12 | An unacknowledged tail is listed, and the remedy stores it twice | fixed | 21 and 114: `OrphanedTailTest`, `SuccessorsResendTest` |
-| 13 | `CURSOR_EXPIRED` for a cursor that missed nothing | open | 29 and 30 are fixed. 150 is open, if all copies of the segment were gone: `CursorExpiryTest` |
+| 13 | `CURSOR_EXPIRED` for a cursor that missed nothing | fixed | 29, 30 and 150. If all copies of the segment were gone, the answer is `POSSIBLE_GAP`: `CursorExpiryTest` |
 | 14 | Two wrong clocks delete early; a stray clock mistimes records | fixed | 149: `WrongClockTest`; 184: `StrayClockTest` |
 | 15 | A raw commit from the future | fixed | 104: `CommittedCursorLimitsTest`, `SignedEndTest`, `HugeCursorTest` |
 | 16 | Another's producer name or id | fixed | 85: `ProducerOwnershipTest` |
@@ -62,7 +62,7 @@ The ids are those of [the list of promises](../checks/promises.md).
 | W3 | A fetch under way may bring earlier records | no bug | It began under a valid token, and is ordered before the change. No broker can recall what it has sent; its commit is fenced (`PermitTest`, `PausedCoordinatorTest`) |
 | W4 | One restored disk loses acknowledged records | open | As rows 1, 3 and 4: 109, for a snapshot of the whole machine |
 | W5 | Frozen replicas after a revival | open | As row 8: 148, if all three wake with both clocks where they stopped |
-| W6 | False expiry, and wrong clocks | open | As rows 13 and 14: 149 is fixed, and 150 is open |
+| W6 | False expiry, and wrong clocks | fixed | As rows 13 and 14: 149 and 150 |
 | W7 | A record can be delivered twice | no bug | The brief demands redelivery of all that follows the committed cursor. Only one member's commit covers a record (`CommitCoverageTest`) |
 | W8 | Settling within seconds is only a target, for one broker | **not settled** | As rows 31 and 32 |
 | W9 | A lost broker's return disturbs members; other clients wait 5 to 8 s | open | As row 32. The late leaderships were not examined |
@@ -85,7 +85,7 @@ The ids are those of [the list of promises](../checks/promises.md).
 | A round trip that jumps to 400 ms causes a failover | no bug | Until the answer comes, that is what a dead peer looks like. A failover gives no wrong answer |
 | A return is over in 5 s | **not settled** | W9 |
 | Whatever the clocks do | fixed | Row 14. If most clocks are wrong, nothing can tell the time |
-| No cursor is falsely expired | open | 150 |
+| No cursor is falsely expired | fixed | 150 |
 | One damaged disk is survived | fixed | Row 1 |
 | A member may be silent for 10 s | no bug | Row 36 |
 | Old cursors are unknown; raw frames are trusted | fixed | Rows 35 and 15 |
@@ -150,7 +150,8 @@ two [at 100 brokers](failure-detector.md), 32 s in [the three stories](the-three
 | A cut of two brokers drew 100,000 look-ups a second from 19,000 groups | fixed | 191: `RetriesDuringACutTest`. The commit that never ended was a mistake of the scoring |
 | Some partial cuts, such as a dead broker and one cut link, stall produces for as long as they last | fixed | 202: `CutLinksTest`. A vnode of which no two replicas reach each other still waits, since it has no majority |
 | With every disk full and 1,500 topics failing over, reads timed out for 50 s | fixed | 183: `FullClusterStallTest` |
-| Random runs of a vnode's recovery lacked records | open | Of about 500, two had lost every replica of a segment, one of them silently (171). In four, a fresh minority had acknowledged records (83), and was then given up |
+| Random runs of a vnode's recovery lacked records | open | Of about 500, two had lost every replica of a segment, one of them silently (171, since fixed). In four, a fresh minority had acknowledged records (83), and was then given up |
+| After a recovery commits may move back, an empty topic or settings be lost, and a deletion be undone | no bug | Every promise is for one bad disk at a time, and B1 for a surviving majority. An entry that only the two lost replicas had leaves the survivor as if it had never been made, so nothing can bring it back. The vnode answers nothing until an operator has been shown these losses, and has accepted them |
 | A recovery chains a whole topic in one turn of the control loop | **not settled** | By reading, a very long history could stall it for good |
 | Kafka's Java producer can have over five batches unacknowledged after a change of leader | fixed | 193: `IdempotentProduceTest` |
 | On a very busy machine, clients waited 2.2 to 8 s at one broker's failure | **not settled** | Bug 78 explains only Kafka's waits at pauses and isolations |

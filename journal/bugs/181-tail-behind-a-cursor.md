@@ -1,18 +1,17 @@
-# 181. A vnode's recovery can bring back a failed writer's records behind a live cursor
+# 181. A vnode's recovery brought back a failed writer's records behind a live cursor, silently
 
 **Showed:** in random scenarios, a reader that ran through a [recovery](43-lost-vnode.md) never got a few records that a new reader got, and was told nothing. A producer that resends one is told that it is stored.
 
-**Cause:** the lost replicas sealed a segment below its writer's tail, and a reader followed them to the successor's start. The recovery finds no trace of either, and keeps the longest copy.
+**Cause:** the lost replicas sealed a segment below its writer's tail, and a reader followed them to the successor's start. The recovery finds no trace of either, and keeps the longest copy, since such a tail cannot be told from acknowledged records.
 The start lies beyond that tail if a replica had ever been restarted, and since [169](169-tail-takes-lost-ids.md) always.
 
-**Open:** such a tail cannot be told from acknowledged records, so it must be kept. Two fixes were built, and neither is in the code:
+**Fix:** that of [171](171-silent-loss-at-the-end.md). A segment that may have been sealed is followed by a `PossibleGap`, which reaches up to the recovery's own start. Every earlier cursor is below that, so it is told `POSSIBLE_GAP` before it gets a new record.
 
-- **Move such a cursor back.** Both variants delivered records again that it had passed. A last record that was a tail, and one that was replicated and read, give the same cursor and the same recovered records, so no rule on today's cursor serves both.
-- **Let a cursor enter a segment only with its first record** (`RecordStream.positionsAt`, and starts from the latest record or a time). That mended 5 of the 8 failing scenarios, and passes the marked test. It changes every read, and awaits a review and the simulation.
-  A cursor that has passed a record of the lost successor would still skip the tail. For that, the cursor must carry the sealed end.
+The reader is told, and not given the tail: it finds that by reading again from an earlier time. Two ways to deliver it were built and dropped:
 
-The fix of 169 stays: without it a reader drops such a record as a repeat, and this bug remains in any cluster that has had a restart.
+- *Move such a cursor back.* A last record that was a tail, and one that was replicated and read, give the same cursor and the same recovered records. So it repeated records.
+- *Let a cursor enter a segment only with its first record.* That changes every read, and does nothing for a cursor that has passed a record of the lost successor.
 
-**Test:** `RecoveredPositionsTest.noRecordAppearsBehindACursor`, whose run with a tail is expected to fail.
+**Test:** `RecoveredPositionsTest.aCursorIsToldThatATailMayHaveComeBackBehindIt`, which replaces one that asked for the tail itself, and `RandomRecoveryTest`.
 
-**Cost:** none.
+**Cost:** that of 171.

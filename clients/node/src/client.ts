@@ -120,7 +120,7 @@ export class Client {
       } catch (error) {
         if (error instanceof KeelError && error.transient) {
           this.#brokers.moveOnFrom(call.channel);
-        } else if (!(request.skipExpired && hasCode(error, "CURSOR_EXPIRED"))) {
+        } else if (!(request.skipExpired && hasCode(error, "CURSOR_EXPIRED", "POSSIBLE_GAP"))) {
           throw error;
         }
       } finally {

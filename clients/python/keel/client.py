@@ -108,7 +108,7 @@ class Client:
                 error = from_rpc(failure)
                 if error.transient:
                     self._brokers.move_on_from(channel)
-                elif not (skip_expired and error.code == "CURSOR_EXPIRED"):
+                elif not (skip_expired and error.code in ("CURSOR_EXPIRED", "POSSIBLE_GAP")):
                     raise error from None
             finally:
                 call.cancel()

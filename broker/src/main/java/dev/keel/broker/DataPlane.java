@@ -153,7 +153,7 @@ final class DataPlane implements RpcHandler {
     this.writers = new SegmentWriters(context);
     this.replicaHandler = new ReplicaRequestHandler(context, writers, identity.recentBoots());
     this.auditor = new CopyAuditor(context, writers);
-    this.sweeper = new CopySweeper(context);
+    this.sweeper = new CopySweeper(context, writers);
     this.damage = new DamageReporter(context, writers);
     this.subscriptions = new Subscriptions(context, writers, new EndSigner(authenticator));
     this.produces = new FairQueue(loop, TURN_BYTES, RequestWaits.DATA_QUEUE);

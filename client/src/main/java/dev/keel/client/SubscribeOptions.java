@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param concurrency how many handlers may run at once
  * @param deadLetter where a record goes that keeps failing; if null, it is retried for ever
  * @param skipExpired whether to carry on from the oldest records when retention has overtaken the
- *     group, and not end with {@code CURSOR_EXPIRED}
+ *     group, and not end with {@code CURSOR_EXPIRED} or {@code POSSIBLE_GAP}
  */
 public record SubscribeOptions(
     Start start,

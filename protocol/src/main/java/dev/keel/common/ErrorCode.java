@@ -68,9 +68,20 @@ public enum ErrorCode {
   @Tag(22)
   FORBIDDEN,
   /**
+   * The cursor may have missed records, and only brokers that are lost for good could tell. Skip
+   * what has expired to carry on.
+   */
+  @Tag(23)
+  POSSIBLE_GAP,
+  /**
    * The other end is of another version: it does not know the request, or has answered with a code
    * that this build does not know.
    */
   @Tag(value = 30, fallback = true)
-  UNSUPPORTED
+  UNSUPPORTED;
+
+  /** Whether a reader gets past it by skipping what has expired. */
+  public boolean isSkippable() {
+    return this == CURSOR_EXPIRED || this == POSSIBLE_GAP;
+  }
 }

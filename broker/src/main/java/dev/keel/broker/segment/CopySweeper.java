@@ -2,6 +2,7 @@ package dev.keel.broker.segment;
 
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.CopySummary;
@@ -28,8 +29,10 @@ public final class CopySweeper {
 
   private final DataContext context;
   private final SegmentStore store;
+  private final SegmentWriters writers;
 
-  public CopySweeper(DataContext context) {
+  public CopySweeper(DataContext context, SegmentWriters writers) {
+    this.writers = writers;
     this.context = context;
     this.store = context.store();
   }
@@ -90,6 +93,8 @@ public final class CopySweeper {
         break;
       }
       last = segment;
+      boolean unfenced = !store.isFenced(segment);
+      List<DiskId> lastFollowers = writers.takeFollowersAtRecovery(segment);
       store.fence(segment);
       Bytes stored = store.descriptor(segment);
       SegmentDescriptor descriptor = SegmentDescriptor.decode(stored);
@@ -99,7 +104,11 @@ public final class CopySweeper {
         CopySummary intact = store.summary(segment);
         copies.add(
             new FenceTopic.Copy(
-                descriptor, intact, store.damagedEnd(segment).orElse(intact.end())));
+                descriptor,
+                intact,
+                store.damagedEnd(segment).orElse(intact.end()),
+                unfenced,
+                lastFollowers));
         bytes += stored.length() + (long) BYTES_PER_PRODUCER * intact.lastSequences().size();
       }
       if (bytes >= BYTES_PER_PAGE) {

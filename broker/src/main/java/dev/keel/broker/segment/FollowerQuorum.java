@@ -50,6 +50,10 @@ final class FollowerQuorum {
     }
   }
 
+  List<DiskId> disks() {
+    return followers.stream().map(follower -> follower.replicator.disk()).toList();
+  }
+
   boolean includes(DiskId disk) {
     return followers.stream().anyMatch(follower -> follower.isOn(disk));
   }

@@ -211,6 +211,11 @@ final class SegmentWriter implements SegmentTail {
     }
   }
 
+  /** None once a seal may have begun here. */
+  List<DiskId> followersUnlessStopping() {
+    return stopping ? List.of() : quorum.disks();
+  }
+
   boolean hasUnavailableFollower() {
     return !quorum.allAcceptAppends();
   }

@@ -1,5 +1,7 @@
 package dev.keel.broker.segment;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.keel.broker.clock.TimestampClock;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
@@ -21,6 +23,7 @@ import dev.keel.protocol.wire.DataRequest.Produce;
 import dev.keel.runtime.rpc.ConnectionPool;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,7 @@ public final class SegmentWriters implements ConnectionPool.Listener {
   private final Map<SegmentId, SegmentWriter> writing = new LinkedHashMap<>();
   private final Map<DiskId, Replicator> replicators = new HashMap<>();
   private final Map<DiskId, WatermarkBarrier> barriers = new HashMap<>();
+  private final Map<SegmentId, List<DiskId>> followersAtRecovery = new HashMap<>();
   private final LoadShedder shedder;
   private final LoadReporter loads;
   private final AppendAdmission admission;
@@ -207,8 +211,19 @@ public final class SegmentWriters implements ConnectionPool.Listener {
   /** Abandons the segments whose vnodes have since been recovered, and may not know them. */
   public void abandonPredatingRecovery() {
     Ring ring = context.router().ring();
-    abandonAll(
-        writer -> ring.predatesRecovery(writer.topic().value(), writer.segment().id().number()));
+    for (SegmentWriter writer : List.copyOf(writing.values())) {
+      if (ring.predatesRecovery(writer.topic().value(), writer.segment().id().number())) {
+        followersAtRecovery.put(writer.segment().id(), writer.followersUnlessStopping());
+        writer.abandon();
+      }
+    }
+  }
+
+  /**
+   * Empty unless the segment was being written here until its vnode's recovery. It forgets them.
+   */
+  List<DiskId> takeFollowersAtRecovery(SegmentId segment) {
+    return requireNonNullElse(followersAtRecovery.remove(segment), List.of());
   }
 
   AnnouncementTimer announcementTimer() {

@@ -94,7 +94,8 @@ final class AgedVnode {
                 topic.settings(),
                 oldest,
                 StepFunction.NONE,
-                topic.boundaries().size()));
+                topic.boundaries().size(),
+                List.of()));
       }
     }
   }

@@ -114,12 +114,15 @@ public final class ConsumeCommand implements Runnable {
       try {
         return source.poll(count, POLL_WAIT).join();
       } catch (CompletionException e) {
-        if (!ErrorReporter.is(e, ErrorCode.CURSOR_EXPIRED)) {
+        boolean certain = ErrorReporter.is(e, ErrorCode.CURSOR_EXPIRED);
+        if (!certain && !ErrorReporter.is(e, ErrorCode.POSSIBLE_GAP)) {
           throw e;
         }
         if (!skipExpired) {
           throw new CommandException(
-              "Records ahead of the cursor have expired, or were lost and given up: add --skip-expired to carry on after them.");
+              certain
+                  ? "Records ahead of the cursor have expired, or were lost and given up: add --skip-expired to carry on after them."
+                  : "Records may be missing here, since brokers were lost for good: add --skip-expired to carry on.");
         }
         source.skipExpired().join();
       }

@@ -3,7 +3,6 @@ package dev.keel.gateway.api;
 import dev.keel.client.Page;
 import dev.keel.client.Reader;
 import dev.keel.common.Done;
-import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -45,12 +44,12 @@ public record FetchLimits(int max, Duration maxWait, boolean skipExpired) {
                 .poll(max, maxWait)
                 .exceptionallyCompose(
                     thrown ->
-                        skipExpired && isExpiry(thrown)
+                        skipExpired && isSkippable(thrown)
                             ? poll(reader)
                             : CompletableFuture.failedFuture(thrown)));
   }
 
-  private static boolean isExpiry(Throwable thrown) {
-    return thrown instanceof KeelException failed && failed.code() == ErrorCode.CURSOR_EXPIRED;
+  private static boolean isSkippable(Throwable thrown) {
+    return thrown instanceof KeelException failed && failed.code().isSkippable();
   }
 }

@@ -59,7 +59,7 @@ final class GrpcErrors {
       case FORBIDDEN -> Status.PERMISSION_DENIED;
       case CONFLICT -> Status.FAILED_PRECONDITION;
       case STALE_TERM, STALE_GENERATION, NOT_OWNER -> Status.ABORTED;
-      case CURSOR_EXPIRED -> Status.OUT_OF_RANGE;
+      case CURSOR_EXPIRED, POSSIBLE_GAP -> Status.OUT_OF_RANGE;
       case UNSUPPORTED -> Status.UNIMPLEMENTED;
       case OVERLOADED, DISK_FULL -> Status.RESOURCE_EXHAUSTED;
       case UNAVAILABLE,

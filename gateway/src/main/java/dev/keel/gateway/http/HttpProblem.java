@@ -64,7 +64,7 @@ record HttpProblem(HttpResponseStatus status, Failure failure, @Nullable String 
       case CONFLICT, STALE_TERM, STALE_GENERATION, NOT_OWNER -> HttpResponseStatus.CONFLICT;
       case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
       case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
-      case CURSOR_EXPIRED -> HttpResponseStatus.GONE;
+      case CURSOR_EXPIRED, POSSIBLE_GAP -> HttpResponseStatus.GONE;
       case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
       case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
       case UNAVAILABLE,

@@ -480,7 +480,7 @@ components:
     SkipExpired:
       type: boolean
       default: false
-      description: Goes on from the oldest record kept if retention has overtaken the cursor, in place of CURSOR_EXPIRED.
+      description: Goes on from the oldest record kept if retention has overtaken the cursor, in place of CURSOR_EXPIRED or POSSIBLE_GAP.
     Headers: {type: object, additionalProperties: {type: string}}
     KeyHashes: {type: string, description: "A range's first and last key hash, in hexadecimal."}
 
@@ -798,7 +798,7 @@ components:
         code:
           type: string
           enum: [BAD_REQUEST, INVALID_CURSOR, NO_SUCH_TOPIC, NO_SUCH_GROUP, UNKNOWN_MEMBER, CONFLICT, STALE_TERM, STALE_GENERATION, NOT_OWNER,
-            CURSOR_EXPIRED, TOO_LARGE, OVERLOADED, UNSUPPORTED, UNAVAILABLE, MINORITY, NOT_INITIALIZED, WRONG_CLUSTER, DISK_FULL, UNAUTHENTICATED, FORBIDDEN]
+            CURSOR_EXPIRED, POSSIBLE_GAP, TOO_LARGE, OVERLOADED, UNSUPPORTED, UNAVAILABLE, MINORITY, NOT_INITIALIZED, WRONG_CLUSTER, DISK_FULL, UNAUTHENTICATED, FORBIDDEN]
         outcome:
           type: string
           enum: [refused, unknown]

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     keys may overlap, and then the higher number counts
  * @param hasNames whether the topic knew any producer by name. If not, a recovery need not search
  *     the predecessors for any
+ * @param possibleGaps those between its predecessors and it
  */
 public record SegmentDescriptor(
     TopicName topic,
@@ -25,8 +26,29 @@ public record SegmentDescriptor(
     long layoutVersion,
     Segment segment,
     List<Predecessor> predecessors,
-    boolean hasNames) {
+    boolean hasNames,
+    List<PossibleGap> possibleGaps) {
   private static final Codec<SegmentDescriptor> CODEC = Codec.of(SegmentDescriptor.class);
+
+  /** Of a segment that is being opened, and follows no possible gap. */
+  public SegmentDescriptor(
+      TopicName topic,
+      TopicSettings settings,
+      long settingsVersion,
+      long layoutVersion,
+      Segment segment,
+      List<Predecessor> predecessors,
+      boolean hasNames) {
+    this(
+        topic,
+        settings,
+        settingsVersion,
+        layoutVersion,
+        segment,
+        predecessors,
+        hasNames,
+        List.of());
+  }
 
   /** Null if nothing was stored. */
   public static @Nullable SegmentDescriptor decode(Bytes stored) {

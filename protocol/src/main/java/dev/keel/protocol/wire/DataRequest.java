@@ -293,8 +293,19 @@ public sealed interface DataRequest<R> extends Request<R> {
   @Tag(144)
   record FenceTopic(long firstHash, long floor, SegmentId after)
       implements Sweep<FenceTopic.Copies> {
-    /** {@code held} is how far it reaches with any damaged version. */
-    public record Copy(SegmentDescriptor descriptor, CopySummary intact, long held) {}
+    /**
+     * One copy.
+     *
+     * @param held how far it reaches with any damaged version
+     * @param unfenced whether this request is the first to fence it
+     * @param lastFollowers if this broker wrote the segment until the recovery, its followers then
+     */
+    public record Copy(
+        SegmentDescriptor descriptor,
+        CopySummary intact,
+        long held,
+        boolean unfenced,
+        List<DiskId> lastFollowers) {}
 
     /**
      * The page.

@@ -23,6 +23,8 @@ final class SegmentCopies {
   private final List<Copy> copies = new ArrayList<>(3);
 
   private SegmentDescriptor descriptor;
+  private List<DiskId> unfenced = List.of();
+  private List<DiskId> lastFollowers = List.of();
 
   SegmentCopies(SegmentDescriptor descriptor) {
     this.descriptor = descriptor;
@@ -31,6 +33,12 @@ final class SegmentCopies {
   void add(DiskId holder, FenceTopic.Copy copy) {
     if (copy.descriptor().settingsVersion() > descriptor.settingsVersion()) {
       descriptor = copy.descriptor();
+    }
+    if (copy.unfenced()) {
+      unfenced = Stream.concat(unfenced.stream(), Stream.of(holder)).toList();
+    }
+    if (!copy.lastFollowers().isEmpty() && copy.held() == copy.intact().end()) {
+      lastFollowers = copy.lastFollowers();
     }
     if (copy.held() > 0) {
       copies.add(new Copy(holder, copy.intact(), copy.held()));
@@ -50,6 +58,15 @@ final class SegmentCopies {
 
   boolean hasRecords() {
     return !copies.isEmpty();
+  }
+
+  /**
+   * Whether it is certainly the last segment of its keys, and has all its records. A seal needs the
+   * writer, or both followers. So there was none if the writer wrote until the recovery, and one of
+   * its followers had not been fenced.
+   */
+  boolean wasNeverSealed() {
+    return lastFollowers.stream().anyMatch(unfenced::contains);
   }
 
   /** The position up to which so many copies are intact. */

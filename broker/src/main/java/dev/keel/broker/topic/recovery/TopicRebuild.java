@@ -20,12 +20,14 @@ import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.LastNamedBatch;
 import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.topic.PossibleGap;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -151,13 +153,34 @@ final class TopicRebuild {
                 topic.ranges().stream().map(ActiveRange::notBeforeMillis),
                 copies.segments().values().stream().map(SegmentCopies::lastTimestampMillis))
             .reduce(0L, Math::max);
+    long start = firstUnusedPosition();
     return new RecoveryStep.Reopen(
         topic.id(),
         ranges,
         placer.place(ranges.size(), List.of(), List.of()),
-        firstUnusedPosition(),
+        start,
         notBeforeMillis,
-        chain.predecessors());
+        chain.predecessors(),
+        possibleGaps(ranges, start));
+  }
+
+  /**
+   * A range may have gone on in a segment that only lost brokers knew of, unless its copies show
+   * otherwise. The descriptors give the possible gaps of earlier revivals and recoveries.
+   */
+  private List<PossibleGap> possibleGaps(List<KeyRange> ranges, long start) {
+    Set<PossibleGap> gaps = new LinkedHashSet<>();
+    Set<KeyRange> whole = new HashSet<>();
+    for (SegmentCopies segment : copies.segments().values()) {
+      gaps.addAll(segment.descriptor().possibleGaps());
+      if (segment.wasNeverSealed()) {
+        whole.add(segment.segment().keys());
+      }
+    }
+    ranges.stream()
+        .filter(keys -> !whole.contains(keys))
+        .forEach(keys -> gaps.add(new PossibleGap(keys, start, context.loop().wallMillis())));
+    return List.copyOf(gaps);
   }
 
   /** An earlier attempt at this recovery may have chosen it, and nobody has used it since. */

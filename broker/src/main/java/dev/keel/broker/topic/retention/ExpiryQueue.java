@@ -1,6 +1,7 @@
 package dev.keel.broker.topic.retention;
 
 import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.state.Floor;
 import dev.keel.broker.topic.state.ReplicaTaskQueues.Kind;
 import dev.keel.broker.topic.state.SealedSegment;
 import dev.keel.broker.topic.state.Topic;
@@ -8,7 +9,6 @@ import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.Departure;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
@@ -93,7 +93,7 @@ final class ExpiryQueue {
             expiry.segments(),
             this::isUnreadable,
             result -> {
-              if (result instanceof Result.Ok<StepFunction>(var floor)) {
+              if (result instanceof Result.Ok<Floor>(var floor)) {
                 failingSinceNanos.remove(topic);
                 drop(expiry, floor, boundaries);
               }
@@ -135,7 +135,7 @@ final class ExpiryQueue {
         && context.map().departures().get(disk) != Departure.REMOVE;
   }
 
-  private void drop(Expiry expiry, StepFunction floor, Set<Long> boundaries) {
+  private void drop(Expiry expiry, Floor floor, Set<Long> boundaries) {
 
     TopicId topic = expiry.topic().id();
     // What was queued during the search names these segments again.
@@ -146,7 +146,13 @@ final class ExpiryQueue {
     context
         .leadership()
         .propose(
-            new TopicCommand.Expire(topic, expiry.settings(), segments, floor, boundaries.size()),
+            new TopicCommand.Expire(
+                topic,
+                expiry.settings(),
+                segments,
+                floor.exact(),
+                boundaries.size(),
+                floor.unread()),
             result -> {
               proposedWeight -= weight;
               starting.request();

@@ -1,6 +1,7 @@
 package dev.keel.broker.topic.retention;
 
 import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.state.Floor;
 import dev.keel.broker.topic.state.SealedSegment;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
@@ -9,6 +10,7 @@ import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.SharedFloor;
 import dev.keel.protocol.wire.DataRequest.FindLastRecords;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,8 +36,9 @@ final class FloorSearch {
   private final NavigableSet<Long> boundaries;
   private final Deque<SealedSegment> newestLast;
   private final Predicate<SealedSegment> giveUp;
-  private final Callback<StepFunction> done;
+  private final Callback<Floor> done;
   private StepFunction floor = StepFunction.NONE;
+  private Floor unread = Floor.exactly(StepFunction.NONE);
 
   /** {@code giveUp} is asked of each segment that no replica reads, and may end the search. */
   FloorSearch(
@@ -43,7 +46,7 @@ final class FloorSearch {
       NavigableSet<Long> boundaries,
       List<SealedSegment> segments,
       Predicate<SealedSegment> giveUp,
-      Callback<StepFunction> done) {
+      Callback<Floor> done) {
     this.context = context;
     this.boundaries = boundaries;
     this.newestLast = new ArrayDeque<>(segments);
@@ -62,7 +65,7 @@ final class FloorSearch {
         return;
       }
     }
-    done.ok(floor);
+    done.ok(unread.max(Floor.exactly(floor)));
   }
 
   private void scanBackFrom(SealedSegment sealed, long until) {
@@ -92,7 +95,7 @@ final class FloorSearch {
             failure -> {
               if (giveUp.test(sealed)) {
                 // Nobody can say whose records those were, and a gap must never be hidden.
-                floor = floor.max(StepFunction.over(segment.keys(), until));
+                unread = unread.max(Floor.over(new SharedFloor(segment.keys(), until)));
                 start();
               } else {
                 done.fail(failure);

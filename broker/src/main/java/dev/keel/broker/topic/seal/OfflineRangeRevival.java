@@ -64,7 +64,10 @@ public final class OfflineRangeRevival {
                       .orElse(CopySummary.EMPTY);
               Stream<DiskId> lost =
                   range.replicas().stream().filter(disk -> !survivors.contains(disk));
-              done.ok(SegmentEnd.of(range.segment(), longest, lost, List.of()).foundFrom(copies));
+              done.ok(
+                  SegmentEnd.of(range.segment(), longest, lost, List.of())
+                      .foundFrom(copies)
+                      .withoutMajority(range.segment(), context.loop().wallMillis()));
             }));
   }
 

@@ -4,19 +4,27 @@ import dev.keel.broker.topic.state.PossibleTail;
 import dev.keel.protocol.cluster.BootHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.segment.CopySummary;
+import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.PossibleGap;
 import dev.keel.protocol.wire.DataRequest.Fence;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a seal has found that a segment ends, and the copies that may reach further.
  *
  * @param replies the fences that it was found from, or none if the writer reported it
+ * @param possibleGap set if acknowledged records may lie beyond it
  */
-record SegmentEnd(CopySummary summary, List<PossibleTail> tails, List<Fence.Fenced> replies) {
+record SegmentEnd(
+    CopySummary summary,
+    List<PossibleTail> tails,
+    List<Fence.Fenced> replies,
+    @Nullable PossibleGap possibleGap) {
   SegmentEnd(CopySummary summary, List<PossibleTail> tails) {
-    this(summary, tails, List.of());
+    this(summary, tails, List.of(), null);
   }
 
   static SegmentEnd of(
@@ -34,6 +42,27 @@ record SegmentEnd(CopySummary summary, List<PossibleTail> tails, List<Fence.Fenc
 
   /** The same end, as found from these replies and not from the segment's writer. */
   SegmentEnd foundFrom(List<Fence.Fenced> fences) {
-    return new SegmentEnd(summary, tails, fences);
+    return new SegmentEnd(summary, tails, fences, possibleGap);
+  }
+
+  /**
+   * For an end that no majority has confirmed. A writer that has run all along has every record, so
+   * nothing is missing if it has replied.
+   */
+  SegmentEnd withoutMajority(Segment segment, long nowMillis) {
+    Placement placement = segment.placement();
+    boolean fromWriter =
+        replies.stream()
+            .map(Fence.Fenced::witness)
+            .anyMatch(
+                each ->
+                    each.disk().equals(placement.writer()) && each.boot().equals(placement.boot()));
+    return fromWriter
+        ? this
+        : new SegmentEnd(
+            summary,
+            tails,
+            replies,
+            new PossibleGap(segment.keys(), segment.positionLimit(), nowMillis));
   }
 }

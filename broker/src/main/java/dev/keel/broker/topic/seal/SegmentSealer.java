@@ -245,7 +245,8 @@ public final class SegmentSealer {
                 placements,
                 kept.stream().flatMap(end -> end.tails().stream()).toList(),
                 RestoreGap.lowestStartAfter(sealJob.ranges, ends, context.loop().random()),
-                numberGaps.lowestNumberOf(sealJob.topic)),
+                numberGaps.lowestNumberOf(sealJob.topic),
+                kept.stream().map(SegmentEnd::possibleGap).filter(Objects::nonNull).toList()),
             result -> {
               finishing.remove(sealJob);
               done.complete(result);

@@ -1,19 +1,38 @@
 package dev.keel.broker.topic.state;
 
+import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.segment.Predecessor;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.topic.PossibleGap;
+import dev.keel.protocol.topic.SharedFloor;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** A topic's gaps. No reader passes one unless it asks to skip what is missing. */
+/**
+ * A topic's gaps, and the places where it may have one. No reader passes either unless it asks to
+ * skip what is missing.
+ */
 public final class Gaps {
   /** By segment number. A key's segments are numbered in the order of its positions. */
   private final NavigableMap<Long, Gap> gaps = new TreeMap<>();
+
+  private final Set<PossibleGap> possible = new LinkedHashSet<>();
+
+  /** Gives the start of the next segment of each of a cursor's keys. */
+  private final UnaryOperator<StepFunction> nextStarts;
+
+  Gaps(UnaryOperator<StepFunction> nextStarts) {
+    this.nextStarts = nextStarts;
+  }
 
   public @Nullable Gap of(SegmentId segment) {
     return gaps.get(segment.number());
@@ -21,6 +40,18 @@ public final class Gaps {
 
   Collection<Gap> all() {
     return gaps.values();
+  }
+
+  Collection<PossibleGap> possible() {
+    return possible;
+  }
+
+  /** Those before an active segment that no earlier segment with records has in its descriptor. */
+  List<PossibleGap> possibleBefore(ActiveRange range) {
+    return possible.stream()
+        .filter(gap -> gap.keys().overlaps(range.keys()))
+        .filter(gap -> range.predecessors().stream().noneMatch(each -> follows(each, gap)))
+        .toList();
   }
 
   /** A segment that is cut again has one gap, from its new end. */
@@ -32,66 +63,113 @@ public final class Gaps {
             new Gap(old.segment(), old.keys(), added.from(), old.to(), old.lastTimestampMillis()));
   }
 
-  /** The ends of the gaps that lie between a cursor's keys and their next sealed segments. */
-  StepFunction endsReachedBy(StepFunction cursor, List<NextSegmentSearch.Found> next) {
-    StepFunction ends = StepFunction.NONE;
-    if (gaps.isEmpty()) {
-      return ends;
-    }
-    StepFunction.Builder nextStarts = new StepFunction.Builder();
-    for (NextSegmentSearch.Found found : next) {
-      SealedSegment sealed = found.next();
-      nextStarts.add(
-          found.from(), found.to(), sealed == null ? Long.MAX_VALUE : sealed.segment().start());
-    }
-    StepFunction starts = nextStarts.build();
+  void add(PossibleGap gap) {
+    possible.add(gap);
+  }
+
+  /** The ends of the gaps of both kinds that lie between a cursor's keys and their next records. */
+  StepFunction endsReachedBy(StepFunction cursor) {
     long lowest = cursor.lowest();
+    if (gaps.values().stream().allMatch(gap -> gap.to() <= lowest)
+        && possible.stream().allMatch(gap -> gap.to() <= lowest)) {
+      return StepFunction.NONE;
+    }
+    StepFunction starts = nextStarts.apply(cursor);
     long highest = starts.highest();
+    StepFunction ends = StepFunction.NONE;
     for (Gap gap : gaps.values()) {
       if (lowest < gap.to() && gap.to() <= highest) {
-        StepFunction before = KeySet.where(cursor, at -> at < gap.to()).select(starts);
-        KeySet reached =
-            KeySet.where(KeySet.of(gap.keys()).select(before), start -> start >= gap.to());
-        ends = ends.max(reached.at(gap.to()));
+        ends = ends.max(reaching(gap.keys(), gap.to(), cursor, starts).at(gap.to()));
+      }
+    }
+    for (PossibleGap gap : possible) {
+      if (lowest < gap.to() && gap.to() <= highest) {
+        ends = ends.max(reaching(gap.keys(), gap.to(), cursor, starts).at(gap.to()));
       }
     }
     return ends;
   }
 
-  /** Moves a start from a time back to any gap that it has passed, and that had later records. */
+  /**
+   * Whether a lost record certainly lies between a cursor and these ends. Nobody knows the lost
+   * records' keys, so only a cursor with all of a gap's keys has certainly missed one.
+   */
+  boolean haveLostRecordBetween(StepFunction cursor, StepFunction ends) {
+    return gaps.values().stream()
+        .anyMatch(
+            gap ->
+                KeySet.of(gap.keys()).select(ends).highest() >= gap.to()
+                    && new SharedFloor(gap.keys(), gap.to()).isAboveAllOf(cursor));
+  }
+
+  /**
+   * Moves a start from a time back to any gap that it has passed, and that may have had later
+   * records.
+   */
   public StepFunction keepAhead(StepFunction start, long timestampMillis) {
     StepFunction kept = start;
     for (Gap gap : gaps.values()) {
       if (gap.lastTimestampMillis() >= timestampMillis) {
-        kept =
-            kept.combine(
-                StepFunction.over(gap.keys(), gap.from()),
-                (at, from) -> from == StepFunction.ABSENT ? at : Math.min(at, from));
+        kept = lowered(kept, StepFunction.over(gap.keys(), gap.from()));
+      }
+    }
+    for (PossibleGap gap : possible) {
+      if (gap.givenUpMillis() >= timestampMillis) {
+        // That time is by one clock. A record after the gap that is too early overrules it.
+        StepFunction next = nextStarts.apply(StepFunction.over(gap.keys(), gap.to()));
+        KeySet beforeAll = new KeySet(next).minus(new KeySet(start.above(next)));
+        kept = lowered(kept, beforeAll.at(gap.to() - 1));
       }
     }
     return kept;
   }
 
   /**
-   * Raises a floor over the gaps that these segments end at or follow, and drops those below it.
+   * Raises a floor over the gaps that these segments end at or follow, and over the possible ones
+   * that they follow. It drops those below it.
    */
-  StepFunction expireWith(List<SealedSegment> expired, StepFunction floor) {
-    if (gaps.isEmpty()) {
+  Floor expireWith(List<SealedSegment> expired, Floor floor) {
+    if (gaps.isEmpty() && possible.isEmpty()) {
       return floor;
     }
     StepFunction ends =
         expired.stream()
             .map(gone -> StepFunction.over(gone.segment().keys(), gone.end()))
             .reduce(StepFunction.NONE, StepFunction::max);
-    StepFunction raised = floor;
+    Floor raised = floor;
     for (Iterator<Gap> each = gaps.values().iterator(); each.hasNext(); ) {
       Gap gap = each.next();
+      KeySet passed = KeySet.where(KeySet.of(gap.keys()).select(ends), end -> end >= gap.from());
+      raised = raised.max(Floor.atMost(passed.at(gap.to())));
+      var lost = new SharedFloor(gap.keys(), gap.to());
+      if (lost.isPassedBy(raised.positions())) {
+        raised = raised.max(Floor.over(lost));
+        each.remove();
+      }
+    }
+    for (Iterator<PossibleGap> each = possible.iterator(); each.hasNext(); ) {
+      PossibleGap gap = each.next();
       KeySet keys = KeySet.of(gap.keys());
-      raised = raised.max(KeySet.where(keys.select(ends), end -> end >= gap.from()).at(gap.to()));
-      if (keys.select(raised).lowest() >= gap.to()) {
+      KeySet passed = KeySet.where(keys.select(ends), end -> end > gap.to());
+      raised = raised.max(Floor.atMost(passed.at(gap.to())));
+      if (keys.select(raised.positions()).lowest() >= gap.to()) {
         each.remove();
       }
     }
     return raised;
+  }
+
+  private static KeySet reaching(KeyRange keys, long to, StepFunction cursor, StepFunction starts) {
+    KeySet before = KeySet.where(KeySet.of(keys).select(cursor), at -> at < to);
+    return KeySet.where(before.select(starts), start -> start >= to);
+  }
+
+  private static boolean follows(Predecessor segment, PossibleGap gap) {
+    return segment.keys().overlaps(gap.keys()) && segment.start() >= gap.to();
+  }
+
+  private static StepFunction lowered(StepFunction positions, StepFunction limits) {
+    return positions.combine(
+        limits, (at, limit) -> limit == StepFunction.ABSENT ? at : Math.min(at, limit));
   }
 }

@@ -7,9 +7,9 @@ import dev.keel.broker.topic.state.TopicCommand.AddReplicas;
 import dev.keel.common.Done;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.topic.SharedFloor;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -85,7 +85,8 @@ final class RecoveryApplier {
         forget(topic, id);
         topic.addBoundariesOf(segment.keys());
         topic.producers().doubtSegment(segment.number(), segment.keys());
-        var unused = topic.expire(List.of(), StepFunction.over(segment.keys(), segment.end()));
+        var unused =
+            topic.expire(List.of(), Floor.over(new SharedFloor(segment.keys(), segment.end())));
       }
       case Finding.Tail(var tail) -> topics.tails().put(tail);
     }

@@ -9,6 +9,7 @@ import dev.keel.protocol.segment.Predecessor;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.PossibleGap;
 import dev.keel.protocol.topic.TopicName;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,8 @@ public sealed interface RecoveryStep {
       List<Placement> placements,
       long start,
       long notBeforeMillis,
-      List<Predecessor> predecessors)
+      List<Predecessor> predecessors,
+      List<PossibleGap> possibleGaps)
       implements RecoveryStep {}
 
   /** What the copies show of one segment. */

@@ -12,6 +12,7 @@ import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Predecessor;
@@ -19,6 +20,7 @@ import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.OfflineRange;
+import dev.keel.protocol.topic.PossibleGap;
 import dev.keel.protocol.topic.SegmentDescriptor;
 import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.topic.SharedFloor;
@@ -54,7 +56,7 @@ public final class Topic {
   private final SealedSegmentIndex sealedSegments;
   private final ProducerTable producers = new ProducerTable();
   private final NavigableSet<Long> boundaries;
-  private final Gaps gaps = new Gaps();
+  private final Gaps gaps = new Gaps(this::nextStarts);
   private final SkippedPositions skipped = new SkippedPositions();
   private final SkippedSegmentNumbers skippedNumbers = new SkippedSegmentNumbers();
   private final List<SharedFloor> sharedFloors;
@@ -62,7 +64,7 @@ public final class Topic {
   private long settingsVersion;
   private long layoutVersion;
   private long nextNumber;
-  private StepFunction floor;
+  private Floor floor;
   private long splits;
   private boolean mustBeDeleted;
   private @Nullable String owner;
@@ -75,7 +77,7 @@ public final class Topic {
     this.settingsVersion = topicHeader.settingsVersion();
     this.layoutVersion = topicHeader.layoutVersion();
     this.nextNumber = topicHeader.nextNumber();
-    this.floor = topicHeader.floor();
+    this.floor = Floor.exactly(topicHeader.floor());
     this.boundaries = new TreeSet<>(topicHeader.boundaries());
     this.sharedFloors = new ArrayList<>(topicHeader.sharedFloors());
     this.splits = topicHeader.splits();
@@ -106,9 +108,13 @@ public final class Topic {
     return settingsVersion;
   }
 
-  /** For each slice between two {@link #boundaries}, the position after its last deleted record. */
+  /** For each slice between two {@link #boundaries}, a position after its last deleted record. */
   public StepFunction floor() {
-    return floor;
+    return floor.positions();
+  }
+
+  void restore(Floor saved) {
+    floor = saved;
   }
 
   /** The key hashes at which any range has ever begun, so those at which a cursor may step. */
@@ -173,10 +179,26 @@ public final class Topic {
 
   /** Moves a cursor over what retention has deleted, and over the gaps that it has reached. */
   public StepFunction skipMissing(StepFunction cursor) {
-    StepFunction from = cursor.raisedTo(floor);
-    return gaps.all().isEmpty()
-        ? from
-        : from.max(gaps.endsReachedBy(from, sealedSegments.next(from)));
+    StepFunction from = cursor.raisedTo(floor());
+    return from.max(gaps.endsReachedBy(from));
+  }
+
+  private StepFunction nextStarts(StepFunction cursor) {
+    StepFunction.Builder starts = new StepFunction.Builder();
+    for (NextSegmentSearch.Found found : sealedSegments.next(cursor)) {
+      SealedSegment next = found.next();
+      if (next != null) {
+        starts.add(found.from(), found.to(), next.segment().start());
+        continue;
+      }
+      for (ActiveRange range : rangesOver(found.from(), found.to())) {
+        starts.add(
+            Math.max(found.from(), range.keys().from()),
+            Math.min(found.to(), range.keys().to()),
+            range.segment().start());
+      }
+    }
+    return starts.build();
   }
 
   public Collection<ActiveRange> ranges() {
@@ -204,7 +226,8 @@ public final class Topic {
         range.layoutVersion(),
         range.segment(),
         range.predecessors(),
-        producers().hasNames());
+        producers().hasNames(),
+        gaps.possibleBefore(range));
   }
 
   public boolean hasOfflineRange(ClusterMap map) {
@@ -246,30 +269,16 @@ public final class Topic {
    * The next segment for each key of {@code from}; or a refusal, if records ahead of it are gone.
    */
   public Result<List<SegmentLocation>> locations(StepFunction from) {
-    if (isOfAnotherHistory(from)) {
-      return Result.failed(DecodedCursor.TAKEN_BACK);
-    }
-    if (new KeySet(from).select(floor).exceeds(from)) {
-      return Result.refused(
-          ErrorCode.CURSOR_EXPIRED,
-          "Retention has deleted records of '"
-              + name
-              + "' that the cursor had not reached: skip what has expired to carry on from the oldest.");
-    }
-    List<NextSegmentSearch.Found> nextSealed = sealedSegments.next(from);
-    if (!gaps.endsReachedBy(from, nextSealed).isEmpty()) {
-      return Result.refused(
-          ErrorCode.CURSOR_EXPIRED,
-          "The next records of '"
-              + name
-              + "' were lost with their brokers, and an operator has given them up: skip what has expired to carry on after them.");
+    Failure refusal = refusalOf(from);
+    if (refusal != null) {
+      return Result.failed(refusal);
     }
     // An active segment is served by its writer alone, and a sealed one by any replica.
     record Next(Segment segment, long end, List<DiskId> sources) {}
     Map<Next, StepFunction.Builder> keys = new LinkedHashMap<>();
     Function<Next, StepFunction.Builder> keysOf =
         next -> keys.computeIfAbsent(next, unused -> new StepFunction.Builder());
-    for (NextSegmentSearch.Found found : nextSealed) {
+    for (NextSegmentSearch.Found found : sealedSegments.next(from)) {
       long low = found.from();
       long high = found.to();
       SealedSegment next = found.next();
@@ -291,6 +300,35 @@ public final class Topic {
                 SegmentLocation.of(
                     next.segment(), next.end(), new KeySet(steps.build()), next.sources())));
     return Result.ok(locations);
+  }
+
+  private @Nullable Failure refusalOf(StepFunction cursor) {
+    if (isOfAnotherHistory(cursor)) {
+      return DecodedCursor.TAKEN_BACK;
+    }
+    if (floor.hasOvertaken(cursor)) {
+      return Failure.refused(
+          ErrorCode.CURSOR_EXPIRED,
+          "Retention has deleted records of '"
+              + name
+              + "' that the cursor had not reached: skip what has expired to carry on from the oldest.");
+    }
+    StepFunction gapEnds = gaps.endsReachedBy(cursor);
+    if (gaps.haveLostRecordBetween(cursor, gapEnds)) {
+      return Failure.refused(
+          ErrorCode.CURSOR_EXPIRED,
+          "The next records of '"
+              + name
+              + "' were lost with their brokers, and an operator has given them up: skip what has expired to carry on after them.");
+    }
+    if (floor.isAbove(cursor) || !gapEnds.isEmpty()) {
+      return Failure.refused(
+          ErrorCode.POSSIBLE_GAP,
+          "The cursor may have missed records of '"
+              + name
+              + "', which only brokers that were lost could tell: skip what has expired to carry on.");
+    }
+    return null;
   }
 
   void alter(TopicSettings changed) {
@@ -323,8 +361,8 @@ public final class Topic {
     ending.clear();
     for (int i = 0; i < plan.successors().size(); i++) {
       KeyRange keys = plan.successors().get(i);
-      if (boundaries.add(keys.from()) && floor.at(keys.from()) > 0) {
-        sharedFloors.add(new SharedFloor(plan.keys(), floor.at(keys.from())));
+      if (boundaries.add(keys.from()) && floor().at(keys.from()) > 0) {
+        sharedFloors.add(new SharedFloor(plan.keys(), floor().at(keys.from())));
       }
       Segment segment =
           new Segment(new SegmentId(id, nextNumber++), keys, start, placements.get(i));
@@ -348,6 +386,10 @@ public final class Topic {
     ranges.values().forEach(range -> skipped.dropEndingAt(range.segment().start()));
     ranges.clear();
     step.ranges().forEach(this::addBoundariesOf);
+    for (PossibleGap gap : step.possibleGaps()) {
+      addBoundariesOf(gap.keys());
+      gaps.add(gap);
+    }
     open(
         new SealPlan(KeyRange.ALL, step.ranges()),
         step.placements(),
@@ -362,7 +404,7 @@ public final class Topic {
   }
 
   /** Returns the segments that were still there. */
-  List<SealedSegment> expire(List<SegmentId> segments, StepFunction raised) {
+  List<SealedSegment> expire(List<SegmentId> segments, Floor raised) {
     List<SealedSegment> gone = new ArrayList<>();
     sealedSegments.edit(
         segments,
@@ -371,7 +413,7 @@ public final class Topic {
           return Optional.empty();
         });
     floor = gaps.expireWith(gone, floor.max(raised));
-    skipped.dropBelow(floor);
+    skipped.dropBelow(floor());
     gone.forEach(segment -> skippedNumbers.dropBelow(segment.id().number()));
     return gone;
   }
@@ -415,7 +457,7 @@ public final class Topic {
             settingsVersion,
             layoutVersion,
             nextNumber,
-            floor,
+            floor(),
             List.copyOf(boundaries),
             splits,
             List.copyOf(sharedFloors)));
@@ -426,6 +468,10 @@ public final class Topic {
     }
     sealedSegments.save(name, out);
     gaps.all().forEach(gap -> out.accept(new TopicSnapshotItem.Lost(name, gap)));
+    gaps.possible().forEach(gap -> out.accept(new TopicSnapshotItem.PossiblyLost(name, gap)));
+    if (!floor.isExact()) {
+      out.accept(new TopicSnapshotItem.InexactFloor(name, floor));
+    }
     skipped.forEach(skip -> out.accept(new TopicSnapshotItem.Skipped(name, skip)));
     skippedNumbers.forEach(skip -> out.accept(new TopicSnapshotItem.Unnumbered(name, skip)));
     if (mustBeDeleted) {

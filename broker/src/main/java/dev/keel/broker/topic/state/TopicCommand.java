@@ -12,6 +12,8 @@ import dev.keel.protocol.segment.RecentBatches;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.OrphanedTail;
+import dev.keel.protocol.topic.PossibleGap;
+import dev.keel.protocol.topic.SharedFloor;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.TopicRequest;
@@ -74,8 +76,22 @@ public sealed interface TopicCommand {
       List<Placement> placements,
       List<PossibleTail> tails,
       long lowestStart,
-      long lowestNumber)
-      implements TopicCommand {}
+      long lowestNumber,
+      List<PossibleGap> possibleGaps)
+      implements TopicCommand {
+
+    public FinishSeal(
+        TopicName topic,
+        List<SegmentId> segments,
+        List<CopySummary> ends,
+        SealPlan plan,
+        List<Placement> placements,
+        List<PossibleTail> tails,
+        long lowestStart,
+        long lowestNumber) {
+      this(topic, segments, ends, plan, placements, tails, lowestStart, lowestNumber, List.of());
+    }
+  }
 
   /** Grants a claim of a name. The {@code incarnation} is used if the name is new. */
   @Tag(40)
@@ -118,6 +134,8 @@ public sealed interface TopicCommand {
   /**
    * Drops sealed segments and raises the topic's floor over their records, if it still has these
    * settings, and the number of {@code boundaries} for which that floor was found.
+   *
+   * @param unread the floor rises over these too, which no replica could search
    */
   @Tag(7)
   record Expire(
@@ -125,7 +143,8 @@ public sealed interface TopicCommand {
       TopicSettings settings,
       List<SegmentId> segments,
       StepFunction floor,
-      int boundaries)
+      int boundaries,
+      List<SharedFloor> unread)
       implements TopicCommand {}
 
   /** Has disks fetch and keep copies of those sealed segments that still exist. */

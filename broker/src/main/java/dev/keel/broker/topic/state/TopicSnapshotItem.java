@@ -7,6 +7,7 @@ import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.PossibleGap;
 import dev.keel.protocol.topic.SharedFloor;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest;
@@ -49,6 +50,12 @@ public sealed interface TopicSnapshotItem {
 
   @Tag(9)
   record Lost(TopicName topic, Gap gap) implements TopicSnapshotItem {}
+
+  @Tag(171)
+  record PossiblyLost(TopicName topic, PossibleGap gap) implements TopicSnapshotItem {}
+
+  @Tag(150)
+  record InexactFloor(TopicName topic, Floor floor) implements TopicSnapshotItem {}
 
   @Tag(30)
   record Skipped(TopicName topic, SkippedPositions.Skip skip) implements TopicSnapshotItem {}

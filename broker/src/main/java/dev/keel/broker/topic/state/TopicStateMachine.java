@@ -359,6 +359,7 @@ public final class TopicStateMachine {
       return APPLIED;
     }
     finish.tails().forEach(tails::put);
+    finish.possibleGaps().forEach(topic.gaps()::add);
     // Successors start at the highest of the ends, so that each key's positions keep rising.
     long start = finish.lowestStart();
     long notBeforeMillis = 0;
@@ -463,7 +464,9 @@ public final class TopicStateMachine {
         || topic.boundaries().size() != expire.boundaries()) {
       return STALE_COMMAND;
     }
-    List<SealedSegment> gone = topic.expire(expire.segments(), expire.floor());
+    Floor floor =
+        expire.unread().stream().map(Floor::over).reduce(Floor.exactly(expire.floor()), Floor::max);
+    List<SealedSegment> gone = topic.expire(expire.segments(), floor);
     long lowest = topic.lowestNumber();
     Map<DiskId, Long> lowestKept = new HashMap<>();
     for (SealedSegment old : gone) {
@@ -563,6 +566,10 @@ public final class TopicStateMachine {
           requireNonNull(byName.get(topic)).sealedSegments().restoreRecent(page);
       case TopicSnapshotItem.Lost(TopicName topic, Gap gap) ->
           requireNonNull(byName.get(topic)).gaps().add(gap);
+      case TopicSnapshotItem.PossiblyLost(var topic, var gap) ->
+          requireNonNull(byName.get(topic)).gaps().add(gap);
+      case TopicSnapshotItem.InexactFloor(var topic, var floor) ->
+          requireNonNull(byName.get(topic)).restore(floor);
       case TopicSnapshotItem.Skipped(var topic, var skip) ->
           requireNonNull(byName.get(topic)).skipped().add(skip);
       case TopicSnapshotItem.Unnumbered(var topic, var skip) ->

@@ -153,7 +153,7 @@ class SegmentChainTest {
         new SegmentDescriptor(
             NAME, TopicSettings.DEFAULT, 0, 1, segment, Stream.ofNullable(before).toList(), false);
     for (int i = 0; i < ends.length; i++) {
-      var copy = new FenceTopic.Copy(descriptor, summary(ends[i]), ends[i]);
+      var copy = new FenceTopic.Copy(descriptor, summary(ends[i]), ends[i], false, List.of());
       copies.add(DISKS.get(i), new FenceTopic.Copies(List.of(copy), List.of(), 0, null));
     }
   }

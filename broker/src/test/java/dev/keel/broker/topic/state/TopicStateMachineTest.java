@@ -69,7 +69,7 @@ class TopicStateMachineTest {
     rollFirstAt(5);
     apply(new TopicCommand.Alter(ARRIVALS, ID, 0, TopicSettings.DEFAULT));
 
-    assertStale(new TopicCommand.Expire(ID, BRIEF, first, StepFunction.flat(5), 1));
+    assertStale(new TopicCommand.Expire(ID, BRIEF, first, StepFunction.flat(5), 1, List.of()));
 
     assertThat(topic.sealedSegments().oldest(10)).hasSize(1);
   }
@@ -102,7 +102,7 @@ class TopicStateMachineTest {
             0,
             0));
 
-    assertStale(new TopicCommand.Expire(ID, BRIEF, first, StepFunction.flat(5), 1));
+    assertStale(new TopicCommand.Expire(ID, BRIEF, first, StepFunction.flat(5), 1, List.of()));
 
     assertThat(topic.floor()).isEqualTo(StepFunction.ZERO);
   }

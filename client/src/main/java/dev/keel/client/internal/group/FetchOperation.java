@@ -197,7 +197,7 @@ final class FetchOperation {
                 records -> deliver(assignment, records),
                 failure -> {
                   // A gap can be skipped only once it is reached, and a failure moves no cursor.
-                  if (fetch.skipExpired() && failure.code() == ErrorCode.CURSOR_EXPIRED) {
+                  if (fetch.skipExpired() && failure.code().isSkippable()) {
                     skipAndPoll(assignment);
                   } else if (failure.code() == ErrorCode.INVALID_CURSOR) {
                     // A recreated topic is a new generation.

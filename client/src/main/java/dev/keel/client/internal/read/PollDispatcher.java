@@ -218,7 +218,7 @@ public final class PollDispatcher {
         done.delegateFailure(
             resolvedStarts -> {
               resolvedStarts.forEach(this::skipTo);
-              if (pendingFailure != null && pendingFailure.code() == ErrorCode.CURSOR_EXPIRED) {
+              if (pendingFailure != null && pendingFailure.code().isSkippable()) {
                 pendingFailure = null;
               }
               done.ok(Done.DONE);
@@ -319,7 +319,7 @@ public final class PollDispatcher {
   }
 
   private static boolean canPass(Failure failure) {
-    return failure.code() == ErrorCode.NO_SUCH_TOPIC || failure.code() == ErrorCode.CURSOR_EXPIRED;
+    return failure.code() == ErrorCode.NO_SUCH_TOPIC || failure.code().isSkippable();
   }
 
   /** A long history of other keys moves the cursor and brings no record, which is no failure. */

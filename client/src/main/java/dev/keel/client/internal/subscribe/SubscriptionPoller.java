@@ -4,7 +4,6 @@ import dev.keel.client.Delivery;
 import dev.keel.client.ReadRecord;
 import dev.keel.client.SubscribeOptions;
 import dev.keel.common.Done;
-import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.protocol.result.Failure;
 import dev.keel.runtime.Deferred;
@@ -124,7 +123,7 @@ final class SubscriptionPoller implements KeyedDispatcher.Owner {
     Failure why = Failure.of((KeelException) thrown);
     if (why.isTransient()) {
       continuations.loop().schedule(POLL_BACKOFF, this::pollAgain);
-    } else if (skipExpired && why.code() == ErrorCode.CURSOR_EXPIRED) {
+    } else if (skipExpired && why.code().isSkippable()) {
       continuations.after(member.skipExpired(), done -> pollAgain(), this::pollFailed);
     } else {
       failure = thrown;

@@ -9,6 +9,7 @@ import dev.keel.client.Start;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.access.AccessSecret;
@@ -339,16 +340,33 @@ public final class SimCluster {
     }
   }
 
-  /** Reads all that is there, from a start. */
+  /** Reads all that is there, from a start, and past any possible gap. */
   public Page read(String topic, Start start) {
     try (Reader reader = await(operator.read(topic, start))) {
       List<ReadRecord> records = new ArrayList<>();
       while (true) {
-        Page page = await(reader.poll(Integer.MAX_VALUE, Duration.ofSeconds(2)));
+        Page page =
+            pastPossibleGaps(
+                () -> reader.poll(Integer.MAX_VALUE, Duration.ofSeconds(2)), reader::skipExpired);
         if (page.records().isEmpty()) {
           return new Page(records, page.cursor());
         }
         records.addAll(page.records());
+      }
+    }
+  }
+
+  /** Polls as an application does that accepts what a revival or a recovery has given up. */
+  public <T> T pastPossibleGaps(
+      Supplier<CompletableFuture<T>> poll, Supplier<CompletableFuture<?>> skip) {
+    while (true) {
+      try {
+        return await(poll.get());
+      } catch (KeelException e) {
+        if (e.code() != ErrorCode.POSSIBLE_GAP) {
+          throw e;
+        }
+        await(skip.get());
       }
     }
   }

@@ -62,10 +62,17 @@ final class MajorityLoss {
   /** Stands among the values where a reader was told {@code CURSOR_EXPIRED}. */
   private static final String GAP = "a gap";
 
+  /** A reader must be told this where a record is lost, and may be after any such remedy. */
+  private static final String POSSIBLE_GAP = "a possible gap";
+
+  /** One for each half of a split, after a recovery and after a revival. */
+  private static final int MAX_POSSIBLE_GAPS = 4;
+
   private final SimCluster cluster;
   private final ClusterAdmin admin;
   private final RunLog runLog;
   private final RandomChoices random;
+  private boolean mayHaveGivenUpAnEnd;
 
   MajorityLoss(SimCluster cluster, RunLog runLog) {
     this.cluster = cluster;
@@ -110,6 +117,7 @@ final class MajorityLoss {
     lose(brokers, cluster.withDisk(replicas.getLast()), victim);
     if (!leaderless.isEmpty()) {
       new RaftRecovery(cluster, runLog).recover(leaderless, brokers);
+      mayHaveGivenUpAnEnd = leaderless.contains(map.ring().ownerOf(TOPIC));
     }
     cluster.awaitStatus(status -> lost.stream().noneMatch(status.view().map()::isServing));
     if (victim.isSurvivorBehind()) {
@@ -153,12 +161,13 @@ final class MajorityLoss {
         return;
       }
       revive(TOPIC);
+      mayHaveGivenUpAnEnd = true;
     }
     cluster.publish(TOPIC, "a3");
     List<String> rest =
         switch (victim) {
           case ACTIVE, SEALED -> List.of("a2", "a3");
-          case ACTIVE_WITH_SURVIVOR_BEHIND -> List.of("a3");
+          case ACTIVE_WITH_SURVIVOR_BEHIND -> List.of(POSSIBLE_GAP, "a3");
           case SEALED_WITH_SURVIVOR_BEHIND -> List.of(GAP, "a3");
         };
     expect(rest, member);
@@ -200,14 +209,20 @@ final class MajorityLoss {
   private void expect(
       List<String> values, Supplier<List<ReadRecord>> poll, Supplier<CompletableFuture<?>> skip) {
     List<String> read = new ArrayList<>();
-    for (int polls = 0; polls < values.size(); polls++) {
+    int needless = 0;
+    for (int polls = 0; polls < values.size() + needless; polls++) {
       try {
         read.addAll(SimCluster.valuesOf(poll.get()));
       } catch (KeelException e) {
-        if (e.code() != ErrorCode.CURSOR_EXPIRED) {
+        if (e.code() == ErrorCode.CURSOR_EXPIRED) {
+          read.add(GAP);
+        } else if (e.code() != ErrorCode.POSSIBLE_GAP || !mayHaveGivenUpAnEnd) {
           throw e;
+        } else if (values.contains(POSSIBLE_GAP) || needless == MAX_POSSIBLE_GAPS) {
+          read.add(POSSIBLE_GAP);
+        } else {
+          needless++;
         }
-        read.add(GAP);
         cluster.await(skip.get());
       }
     }

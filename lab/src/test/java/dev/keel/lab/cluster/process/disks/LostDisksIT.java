@@ -121,8 +121,12 @@ class LostDisksIT {
 
     operator.awaitHealth();
     operator.publish("arrivals", "a3");
-    assertThat(operator.read("arrivals", 3)).containsExactly("a1", "a2", "a3");
-    assertThat(operator.run("consume arrivals --group billing --max 2").lines())
+    CommandResult told = operator.attempt("consume arrivals --max 3");
+    assertThat(told.stdout().lines()).containsExactly("a\ta1", "a\ta2");
+    assertThat(told.stderr()).contains("may be missing", "--skip-expired");
+    assertThat(operator.run("consume arrivals --max 3 --skip-expired").lines())
+        .containsExactly("a\ta1", "a\ta2", "a\ta3");
+    assertThat(operator.run("consume arrivals --group billing --max 2 --skip-expired").lines())
         .containsExactly("a\ta2", "a\ta3");
   }
 }

@@ -154,6 +154,11 @@ public final class DoomedVnode {
 
   /** Gives the replicas of the first segment that passes the test. */
   List<SimBroker> rollUntil(String topic, Predicate<List<SimBroker>> test) {
+    return tryToRollUntil(topic, test)
+        .orElseThrow(() -> new AssertionError("No segment was placed as the test needs."));
+  }
+
+  Optional<List<SimBroker>> tryToRollUntil(String topic, Predicate<List<SimBroker>> test) {
     for (int rolls = 0; rolls < 100; rolls++) {
       roll(topic);
       List<SimBroker> replicas =
@@ -161,10 +166,10 @@ public final class DoomedVnode {
               .map(cluster::withDisk)
               .toList();
       if (test.test(replicas)) {
-        return replicas;
+        return Optional.of(replicas);
       }
     }
-    throw new AssertionError("No segment was placed as the test needs.");
+    return Optional.empty();
   }
 
   /** Publishes, and lets the third copy catch up. */

@@ -10,7 +10,6 @@ import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.segment.Segment;
-import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -49,7 +48,7 @@ class RecoveredPositionsTest {
 
   @Test
   void aFailedWritersTailTakesNoIdOfALostSegment() {
-    SimBroker writer = failOverToTheVnodesReplicas(true);
+    SimBroker writer = failOverToTheVnodesReplicas();
     vnode.publish(TOPIC, "a2");
     ReadRecord gone = cluster.read(TOPIC, Start.EARLIEST).records().getLast();
 
@@ -61,23 +60,27 @@ class RecoveredPositionsTest {
         .doesNotContain(gone.id());
   }
 
-  @ParameterizedTest(name = "with a tail: {0}")
+  @ParameterizedTest(name = "past a lost record: {0}")
   @ValueSource(booleans = {false, true})
-  @ExpectedToFail(bug = 181, with = "the records after the cursor", cases = 2)
-  void noRecordAppearsBehindACursor(boolean withTail) {
-    SimBroker writer = failOverToTheVnodesReplicas(withTail);
+  void aCursorIsToldThatATailMayHaveComeBackBehindIt(boolean pastALostRecord) {
+    SimBroker writer = failOverToTheVnodesReplicas();
+    var running = new SkippingReader(cluster, TOPIC, Start.LATEST);
+    if (pastALostRecord) {
+      vnode.publish(TOPIC, "a2");
+    }
     Cursor saved = cluster.read(TOPIC, Start.LATEST).cursor();
 
     loseAllAndRecoverWith(writer);
+    cluster.publish(TOPIC, "a3");
 
-    List<String> all = cluster.readValues(TOPIC, Start.EARLIEST);
-    assertThat(cluster.readValues(TOPIC, Start.from(saved)))
-        .as("the records after the cursor")
-        .isEqualTo(all.subList(1, all.size()));
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1", "a tail", "a3");
+    assertThat(running.eventsUpTo("a3")).endsWith("POSSIBLE_GAP", "a3");
+    assertThat(new SkippingReader(cluster, TOPIC, Start.from(saved)).eventsUpTo("a3"))
+        .containsExactly("POSSIBLE_GAP", "a3");
   }
 
-  /** Gives the writer that has failed, and is off. */
-  private SimBroker failOverToTheVnodesReplicas(boolean withTail) {
+  /** Gives the writer that has failed with a tail, and is off. */
+  private SimBroker failOverToTheVnodesReplicas() {
     List<SimBroker> lost = vnode.replicas();
     SimBroker writer =
         vnode
@@ -90,9 +93,7 @@ class RecoveredPositionsTest {
     Segment failed = cluster.describe(TOPIC).ranges().getFirst();
     RawClient raw = new RawClient(cluster);
     cluster.world().partition(List.of(writer.machine()), DoomedVnode.machinesOf(lost));
-    if (withTail) {
-      var unused = raw.produce(writer, failed, 0, 1, "a tail");
-    }
+    var unused = raw.produce(writer, failed, 0, 1, "a tail");
     cluster.runFor(Duration.ofMillis(100));
     writer.machine().cutPower();
     cluster.world().heal();

@@ -34,7 +34,6 @@ import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.Notice;
-import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -165,10 +164,10 @@ class RecoveryLossesTest {
         .containsExactly("a2");
   }
 
+  /** The disks that are left are the same in both cases. */
   @ParameterizedTest(name = "lost: {0}")
   @ValueSource(booleans = {false, true})
-  @ExpectedToFail(bug = 171, with = "told of a gap", cases = 2)
-  void aReaderIsToldIfAndOnlyIfTheLastRecordsAreLost(boolean lost) {
+  void aReaderIsToldThatTheLastRecordsMayBeLost(boolean lost) {
     vnode.leaveSurvivorBehind();
     List<SimBroker> holders =
         vnode.rollUntil(
@@ -181,11 +180,24 @@ class RecoveryLossesTest {
     vnode.recover();
     cluster.publish(TOPIC, "a3");
 
-    Reader reader = cluster.await(cluster.client().read(TOPIC, Start.EARLIEST));
-    cluster.await(reader.poll(1, WAIT));
-    var next = reader.poll(1, WAIT);
-    cluster.runUntil(next::isDone);
-    assertThat(next.isCompletedExceptionally()).as("told of a gap").isEqualTo(lost);
+    assertThat(new SkippingReader(cluster, TOPIC, Start.EARLIEST).eventsUpTo("a3"))
+        .containsExactly("a1", "POSSIBLE_GAP", "a3");
+  }
+
+  @Test
+  void aReaderIsNotToldIfTheWriterAndAFollowerShowThatNothingFollowed() {
+    vnode.rollUntil(
+        TOPIC,
+        replicas ->
+            !vnode.doomed.contains(replicas.getFirst())
+                && replicas.stream().filter(vnode.doomed::contains).count() == 1);
+    vnode.publish(TOPIC, "a2");
+    vnode.loseMajority();
+    vnode.recover();
+    cluster.publish(TOPIC, "a3");
+
+    assertThat(new SkippingReader(cluster, TOPIC, Start.EARLIEST).eventsUpTo("a3"))
+        .containsExactly("a1", "a2", "a3");
   }
 
   @ParameterizedTest(name = "of a known topic: {0}")

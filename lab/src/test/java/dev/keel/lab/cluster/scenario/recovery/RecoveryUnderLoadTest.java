@@ -150,6 +150,7 @@ class RecoveryUnderLoadTest {
                     delivery.records().forEach(record -> received.putIfAbsent(record.id(), record));
                     return consumer.commit(delivery.cursor());
                   })
+              .exceptionallyCompose(failure -> consumer.skipExpired())
               .whenComplete((done, failure) -> poll());
     }
   }

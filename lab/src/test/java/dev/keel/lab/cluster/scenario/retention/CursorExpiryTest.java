@@ -1,7 +1,6 @@
 package dev.keel.lab.cluster.scenario.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.keel.client.GroupConsumer;
 import dev.keel.client.Start;
@@ -18,7 +17,6 @@ import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.TopicId;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.Collections;
@@ -81,15 +79,17 @@ class CursorExpiryTest {
 
   /** Its control is {@link #aGroupThatCommittedEveryRecordOfAParentSegmentReadsOn}. */
   @Test
-  @ExpectedToFail(bug = 150, with = "Retention has deleted")
-  void keysThatHadNoRecordInItHaveNotExpired() {
+  void keysThatMayHaveHadNoRecordInItAreNotCalledExpired() {
     SimCluster large = new SimCluster(6, 9, StorageSettings.DEFAULT);
     String topic = dropUnreadSegment(large);
     StepFunction leftIsRead =
         StepFunction.over(KeyRange.ALL.halves().getFirst(), 1).max(StepFunction.ZERO);
     Cursor cursor = new DecodedCursor(Map.of(large.describe(topic).id(), leftIsRead), null);
 
-    assertThatNoException().isThrownBy(() -> large.readValues(topic, Start.from(cursor)));
+    assertThat(refusalOf(large, topic, cursor)).isEqualTo(ErrorCode.POSSIBLE_GAP);
+    Cursor unread = new DecodedCursor(Map.of(large.describe(topic).id(), StepFunction.ZERO), null);
+    assertThat(refusalOf(large, topic, unread)).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    assertThat(large.readValues(topic, Start.from(cursor))).isEmpty();
   }
 
   @Test
@@ -165,9 +165,12 @@ class CursorExpiryTest {
   }
 
   private void assertExpired(Cursor cursor) {
-    var reader = cluster.await(cluster.client().read(TOPIC, Start.from(cursor)));
-    assertThat(cluster.awaitFailure(reader.poll(10, A_WHILE)).code())
-        .isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    assertThat(refusalOf(cluster, TOPIC, cursor)).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+  }
+
+  private static ErrorCode refusalOf(SimCluster cluster, String topic, Cursor cursor) {
+    var reader = cluster.await(cluster.client().read(topic, Start.from(cursor)));
+    return cluster.awaitFailure(reader.poll(10, A_WHILE)).code();
   }
 
   private Cursor cursorAt(long left, long right) {

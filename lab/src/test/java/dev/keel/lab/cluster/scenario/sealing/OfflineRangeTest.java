@@ -8,10 +8,12 @@ import dev.keel.client.GroupConsumer;
 import dev.keel.client.Page;
 import dev.keel.client.Producer;
 import dev.keel.client.ProducerOptions;
+import dev.keel.client.Reader;
 import dev.keel.client.Start;
 import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.common.Bytes;
+import dev.keel.common.Cursor;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
@@ -181,8 +183,48 @@ class OfflineRangeTest {
     assertThat(revival.ranges()).containsExactly(new Revival.Kept(segment.keys(), 1, lastKept));
     assertThat(cluster.describe(topic).offline()).isEmpty();
     assertThat(cluster.readValues(topic, new Start.From(before.cursor()))).containsExactly("a4");
+    assertThat(cluster.awaitFailure(member.poll(10, A_WHILE)).code())
+        .isEqualTo(ErrorCode.POSSIBLE_GAP);
+    cluster.await(member.skipExpired());
     assertThat(valuesOf(poll(member).records())).containsExactly("a4");
     assertThat(cluster.await(admin.describeGroup(GROUP)).lag().records()).isEqualTo(1);
+  }
+
+  @Test
+  void aReaderIsToldWhereARevivalMayHaveGivenUpRecords() {
+    publishWithoutTheSurvivor();
+    lose(doomed);
+    cluster.await(admin.reviveTopic(topic));
+    cluster.publish(topic, "a4");
+
+    Reader reader = cluster.await(cluster.client().read(topic, Start.EARLIEST));
+    assertThat(valuesOf(cluster.await(reader.poll(10, A_WHILE)).records())).containsExactly("a1");
+    assertThat(cluster.awaitFailure(reader.poll(10, A_WHILE)).code())
+        .isEqualTo(ErrorCode.POSSIBLE_GAP);
+    cluster.await(reader.skipExpired());
+    assertThat(valuesOf(cluster.await(reader.poll(10, A_WHILE)).records())).containsExactly("a4");
+  }
+
+  @ParameterizedTest(name = "restarted: {0}")
+  @ValueSource(booleans = {false, true})
+  void aWriterThatHasRunAllAlongShowsThatNothingIsMissing(boolean restarted) {
+    cluster.publish(topic, "a1");
+    Cursor cursor = cluster.read(topic, Start.EARLIEST).cursor();
+    replicas.subList(1, 3).forEach(follower -> follower.machine().cutPower());
+    var unused = new RawClient(cluster).produce(segment, 0, 1, "a2");
+    cluster.runFor(Duration.ofMillis(100));
+    if (restarted) {
+      replicas.getFirst().restart();
+    }
+    awaitOffline();
+    cluster.await(admin.reviveTopic(topic));
+    cluster.publish(topic, "a3");
+
+    Reader reader = cluster.await(cluster.client().read(topic, Start.from(cursor)));
+    assertThat(valuesOf(cluster.await(reader.poll(1, A_WHILE)).records())).containsExactly("a2");
+    var next = reader.poll(1, A_WHILE);
+    cluster.runUntil(next::isDone);
+    assertThat(next.isCompletedExceptionally()).as("told of a possible gap").isEqualTo(restarted);
   }
 
   /** The producer outlives the loss, and goes on in the revived range or in the other. */
