@@ -152,7 +152,8 @@ two [at 100 brokers](failure-detector.md), 32 s in [the three stories](the-three
 | With every disk full and 1,500 topics failing over, reads timed out for 50 s | fixed | 183: `FullClusterStallTest` |
 | Random runs of a vnode's recovery lacked records | open | Of about 500, two had lost every replica of a segment, one of them silently (171, since fixed). In four, a fresh minority had acknowledged records (83), and was then given up |
 | After a recovery commits may move back, an empty topic or settings be lost, and a deletion be undone | no bug | Every promise is for one bad disk at a time, and B1 for a surviving majority. An entry that only the two lost replicas had leaves the survivor as if it had never been made, so nothing can bring it back. The vnode answers nothing until an operator has been shown these losses, and has accepted them |
-| A recovery chains a whole topic in one turn of the control loop | **not settled** | By reading, a very long history could stall it for good |
+| A recovery chains a whole topic in one turn of the control loop | fixed | 199: `SegmentChainTest` |
+| A recovery holds one topic's copies in the leader's heap | no bug | About 1.2 KB for each segment, so 1 GB for a topic of 100 TB in segments of the default size. A larger one needs a larger heap on the vnode's brokers |
 | Kafka's Java producer can have over five batches unacknowledged after a change of leader | fixed | 193: `IdempotentProduceTest` |
 | On a very busy machine, clients waited 2.2 to 8 s at one broker's failure | **not settled** | Bug 78 explains only Kafka's waits at pauses and isolations |
 | `OverloadTest`'s two cases of disks that cannot keep up fail on about one other seed in ten | **not settled** | They store 8 to 13% less since the fix of 116. Before it, one failed on one seed in 16 |

@@ -6,6 +6,7 @@ import dev.keel.broker.topic.state.Gap;
 import dev.keel.broker.topic.state.PossibleTail;
 import dev.keel.broker.topic.state.RecoveryStep.Finding;
 import dev.keel.broker.topic.state.SealedSegment;
+import dev.keel.broker.topic.state.SegmentPage;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
@@ -13,15 +14,21 @@ import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.segment.Predecessor;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,34 +64,48 @@ final class SegmentChain {
   private final NavigableMap<Long, Predecessor> last = new TreeMap<>();
   private KeySet withRecords = KeySet.NONE;
 
+  /** A segment that a known one follows had been committed as the survivor has it. */
+  private final Set<Long> followedByKnown = new HashSet<>();
+
+  private KeySet laterKnown = KeySet.NONE;
+
+  /** Each walks over the topic's history, and begins once the one before it has ended. */
+  private final Deque<Supplier<Iterator<Runnable>>> passes = new ArrayDeque<>();
+
+  private Iterator<Runnable> steps = Collections.emptyIterator();
+
   SegmentChain(Topic topic, TopicCopies copies, long nowMillis) {
     this.topic = topic;
     this.copies = copies;
-    for (SealedSegment sealed : topic.sealedSegments().oldest(Integer.MAX_VALUE)) {
-      known.put(sealed.id().number(), sealed);
-      keys.put(sealed.id().number(), sealed.segment().keys());
-    }
-    copies
-        .segments()
-        .forEach(
-            (number, segment) -> {
-              keys.put(number, segment.segment().keys());
-              long notAfter =
-                  segment.endOn(1) > segment.segment().start()
-                      ? segment.lastTimestampMillis()
-                      : nowMillis;
-              for (Predecessor before : segment.descriptor().predecessors()) {
-                named.put(before.number(), new Named(before, notAfter));
-                keys.put(before.number(), before.keys());
-              }
-            });
     topic
         .ranges()
         .forEach(
             range -> range.predecessors().forEach(before -> last.put(before.number(), before)));
-    Set<Long> followed = followedByKnown();
-    keys.keySet().forEach(number -> findings.add(examine(number, followed.contains(number))));
-    findings.removeIf(List::isEmpty);
+    List<SegmentPage> pages = topic.sealedSegments().pages().toList();
+    pages.forEach(page -> addPass(page::segments, this::noteKnown));
+    addPass(copies.segments()::values, segment -> noteFound(segment, nowMillis));
+    addPass(keys::descendingKeySet, this::noteIfFollowed);
+    addPass(keys::keySet, this::addFindings);
+  }
+
+  /**
+   * Works on for so many segments, since a long history would stall the loop until its vnode had
+   * another leader.
+   *
+   * @return whether it has finished, and can be asked for its results
+   */
+  boolean advance(int segments) {
+    for (int left = segments; left > 0; ) {
+      if (steps.hasNext()) {
+        steps.next().run();
+        left--;
+      } else if (passes.isEmpty()) {
+        return true;
+      } else {
+        steps = passes.removeFirst().get();
+      }
+    }
+    return false;
   }
 
   /** Those of each segment, in order. One segment's must be applied together. */
@@ -99,23 +120,47 @@ final class SegmentChain {
 
   /** The highest position that anything mentions. */
   long highestPosition() {
-    return Stream.concat(
-            topic.ranges().stream().map(range -> range.segment().start()),
-            copies.segments().values().stream().map(segment -> segment.endOn(1)))
-        .reduce(0L, Math::max);
+    return topic.ranges().stream()
+        .map(range -> range.segment().start())
+        .reduce(copies.highestPosition(), Math::max);
   }
 
-  /** A segment that a known one follows had been committed as the survivor has it. */
-  private Set<Long> followedByKnown() {
-    Set<Long> followed = new HashSet<>();
-    KeySet later = KeySet.NONE;
-    for (Map.Entry<Long, KeyRange> each : keys.descendingMap().entrySet()) {
-      if (overlap(later, each.getValue())) {
-        followed.add(each.getKey());
-      }
-      later = known.containsKey(each.getKey()) ? later.plus(KeySet.of(each.getValue())) : later;
+  private <T> void addPass(Supplier<Collection<T>> items, Consumer<T> step) {
+    passes.add(
+        () -> items.get().stream().<Runnable>map(item -> () -> step.accept(item)).iterator());
+  }
+
+  private void noteKnown(SealedSegment sealed) {
+    known.put(sealed.id().number(), sealed);
+    keys.put(sealed.id().number(), sealed.segment().keys());
+  }
+
+  private void noteFound(SegmentCopies found, long nowMillis) {
+    Segment segment = found.segment();
+    keys.put(segment.id().number(), segment.keys());
+    long notAfter = found.endOn(1) > segment.start() ? found.lastTimestampMillis() : nowMillis;
+    for (Predecessor before : found.descriptor().predecessors()) {
+      named.put(before.number(), new Named(before, notAfter));
+      keys.put(before.number(), before.keys());
     }
-    return followed;
+  }
+
+  /** From the latest segment back. */
+  private void noteIfFollowed(long number) {
+    KeyRange own = requireNonNull(keys.get(number));
+    if (overlap(laterKnown, own)) {
+      followedByKnown.add(number);
+    }
+    if (known.containsKey(number)) {
+      laterKnown = laterKnown.plus(KeySet.of(own));
+    }
+  }
+
+  private void addFindings(long number) {
+    List<Finding> found = examine(number, followedByKnown.contains(number));
+    if (!found.isEmpty()) {
+      findings.add(found);
+    }
   }
 
   private List<Finding> examine(long number, boolean followed) {
@@ -178,11 +223,7 @@ final class SegmentChain {
 
   private long endOfUnnamed(SegmentCopies found, @Nullable SealedSegment sealed) {
     Segment segment = found.segment();
-    SegmentCopies next =
-        copies.segments().tailMap(segment.id().number(), false).values().stream()
-            .filter(later -> later.segment().keys().overlaps(segment.keys()))
-            .findFirst()
-            .orElse(null);
+    SegmentCopies next = copies.firstAfter(segment);
     long onTwo = sealed == null ? found.endOn(2) : Math.max(found.endOn(2), sealed.end());
     if (next == null) {
       return sealed == null ? found.endOn(1) : onTwo;

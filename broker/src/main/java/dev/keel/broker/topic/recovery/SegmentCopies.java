@@ -56,6 +56,10 @@ final class SegmentCopies {
     return descriptor.segment();
   }
 
+  long number() {
+    return segment().id().number();
+  }
+
   boolean hasRecords() {
     return !copies.isEmpty();
   }

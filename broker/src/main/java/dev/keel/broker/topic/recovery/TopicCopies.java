@@ -3,27 +3,43 @@ package dev.keel.broker.topic.recovery;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.segment.Predecessor;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.PossibleGap;
 import dev.keel.protocol.topic.SegmentDescriptor;
 import dev.keel.protocol.wire.DataRequest.FenceTopic;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** All that the serving brokers have of one topic. */
+/**
+ * All that the serving brokers have of one topic. It sums them up as they arrive, since a walk over
+ * a long history would stall the loop.
+ */
 final class TopicCopies {
   private final TopicId topic;
   private final Set<DiskId> asked;
   private final List<DiskId> absent;
   private final NavigableMap<Long, SegmentCopies> segments = new TreeMap<>();
   private final Set<Long> deleted = new HashSet<>();
+  private final Map<KeyRange, SegmentCopies> lastByKeys = new LinkedHashMap<>();
+  private final Set<DiskId> holders = new LinkedHashSet<>();
+  private final Set<PossibleGap> possibleGaps = new LinkedHashSet<>();
+  private final Set<Long> sealedWithoutNames = new HashSet<>();
+  private @Nullable SegmentDescriptor withLatestSettings;
+  private long layoutVersion;
+  private long highestPosition;
+  private long lastTimestampMillis;
   private long lowestKept;
 
   /** The {@code absent} disks are lost, but may yet return with copies. */
@@ -35,14 +51,33 @@ final class TopicCopies {
 
   void add(DiskId holder, FenceTopic.Copies page) {
     for (FenceTopic.Copy copy : page.copies()) {
-      segments
-          .computeIfAbsent(
-              copy.descriptor().segment().id().number(),
-              unused -> new SegmentCopies(copy.descriptor()))
-          .add(holder, copy);
+      add(holder, copy);
     }
     deleted.addAll(page.deleted());
     lowestKept = Math.max(lowestKept, page.lowestKept());
+  }
+
+  private void add(DiskId holder, FenceTopic.Copy copy) {
+    SegmentDescriptor descriptor = copy.descriptor();
+    Segment segment = descriptor.segment();
+    SegmentCopies found =
+        segments.computeIfAbsent(segment.id().number(), unused -> new SegmentCopies(descriptor));
+    found.add(holder, copy);
+    lastByKeys.merge(segment.keys(), found, (a, b) -> a.number() > b.number() ? a : b);
+    if (copy.held() > 0) {
+      holders.add(holder);
+    }
+    if (!descriptor.hasNames()) {
+      descriptor.predecessors().forEach(before -> sealedWithoutNames.add(before.number()));
+    }
+    possibleGaps.addAll(descriptor.possibleGaps());
+    if (withLatestSettings == null
+        || descriptor.settingsVersion() > withLatestSettings.settingsVersion()) {
+      withLatestSettings = descriptor;
+    }
+    layoutVersion = Math.max(layoutVersion, descriptor.layoutVersion());
+    highestPosition = Math.max(highestPosition, found.endOn(1));
+    lastTimestampMillis = Math.max(lastTimestampMillis, found.lastTimestampMillis());
   }
 
   TopicId topic() {
@@ -72,37 +107,58 @@ final class TopicCopies {
   }
 
   List<DiskId> holders() {
-    return segments.values().stream()
-        .flatMap(copies -> copies.reachingBeyond(0).stream())
-        .distinct()
-        .toList();
+    return List.copyOf(holders);
+  }
+
+  /** The last segment of each range that the topic has ever had. */
+  Collection<SegmentCopies> lastOfEachRange() {
+    return lastByKeys.values();
+  }
+
+  /** The next segment that shares any key with this one. */
+  @Nullable SegmentCopies firstAfter(Segment segment) {
+    long number = segment.id().number();
+    Predicate<SegmentCopies> follows =
+        later -> later.number() > number && later.segment().keys().overlaps(segment.keys());
+    if (lastOfEachRange().stream().anyMatch(follows)) {
+      for (SegmentCopies later : segments.tailMap(number, false).values()) {
+        if (follows.test(later)) {
+          return later;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Those of earlier revivals and recoveries. */
+  Set<PossibleGap> possibleGaps() {
+    return possibleGaps;
+  }
+
+  long highestPosition() {
+    return highestPosition;
+  }
+
+  long lastTimestampMillis() {
+    return lastTimestampMillis;
   }
 
   /** The segments after whose seal the topic knew no producer by name. */
   Set<Long> sealedWithoutNames() {
-    return descriptors()
-        .filter(descriptor -> !descriptor.hasNames())
-        .flatMap(descriptor -> descriptor.predecessors().stream())
-        .map(Predecessor::number)
-        .collect(Collectors.toSet());
+    return sealedWithoutNames;
   }
 
   /** Of two topics of one name, the later has the higher. It is zero if nothing describes this. */
   long layoutVersion() {
-    return descriptors().mapToLong(SegmentDescriptor::layoutVersion).max().orElse(0);
+    return layoutVersion;
   }
 
   /** The latest, of those that the copies and the survivor have. */
   TopicSettings settings(Optional<Topic> known) {
     long knownVersion = known.map(Topic::settingsVersion).orElse(0L);
-    return descriptors()
-        .max(Comparator.comparingLong(SegmentDescriptor::settingsVersion))
+    return Optional.ofNullable(withLatestSettings)
         .filter(latest -> latest.settingsVersion() >= knownVersion)
         .map(SegmentDescriptor::settings)
         .orElseGet(() -> known.orElseThrow().settings());
-  }
-
-  private Stream<SegmentDescriptor> descriptors() {
-    return segments.values().stream().map(SegmentCopies::descriptor);
   }
 }

@@ -22,6 +22,7 @@ import dev.keel.protocol.segment.LastNamedBatch;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.topic.PossibleGap;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -33,12 +34,13 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 
 /**
  * Commits what a {@link SegmentChain} finds of one topic, and gives the topic new active segments.
  */
 final class TopicRebuild {
+  private static final int SEGMENTS_PER_TURN = 1000;
   private static final int READ_BYTES = 512 << 10;
   private static final int MAX_SEQUENCES_PER_COMMAND = 50_000;
 
@@ -52,7 +54,7 @@ final class TopicRebuild {
   private final Topic topic;
   private final TopicCopies copies;
   private final SegmentChain chain;
-  private final Deque<List<Finding>> remaining;
+  private final Deque<List<Finding>> remaining = new ArrayDeque<>();
   private final Set<Long> withoutNames;
   private final Set<Long> scanned = new HashSet<>();
   private final long nowMillis;
@@ -65,11 +67,19 @@ final class TopicRebuild {
     this.nowMillis = context.loop().wallMillis();
     this.withoutNames = copies.sealedWithoutNames();
     this.chain = new SegmentChain(topic, copies, nowMillis);
-    this.remaining = new ArrayDeque<>(chain.findings());
+  }
+
+  void run(Callback<Done> done) {
+    if (chain.advance(SEGMENTS_PER_TURN)) {
+      remaining.addAll(chain.findings());
+      adopt(done);
+    } else {
+      context.loop().schedule(Duration.ofMillis(1), () -> run(done));
+    }
   }
 
   /** One command at a time, so that what has been applied is always a prefix. */
-  void run(Callback<Done> done) {
+  private void adopt(Callback<Done> done) {
     List<Finding> batch = new ArrayList<>();
     int sequences = 0;
     while (!remaining.isEmpty()
@@ -93,7 +103,7 @@ final class TopicRebuild {
       propose(reopening(), done);
     } else {
       propose(
-          new RecoveryStep.Adopt(topic.id(), batch), done.delegateFailure(adopted -> run(done)));
+          new RecoveryStep.Adopt(topic.id(), batch), done.delegateFailure(adopted -> adopt(done)));
     }
   }
 
@@ -132,7 +142,7 @@ final class TopicRebuild {
           0, new Finding.Sealed(segment, sealed.unfinished(), found.sequences, found.unknownNames));
       scanned.add(segment.id().number());
       remaining.addFirst(findings);
-      run(done);
+      adopt(done);
       return;
     }
     var read = new ReadCopy(segment.id(), from, segment.end(), READ_BYTES, true);
@@ -149,10 +159,9 @@ final class TopicRebuild {
   private RecoveryStep reopening() {
     List<KeyRange> ranges = latestRanges();
     long notBeforeMillis =
-        Stream.concat(
-                topic.ranges().stream().map(ActiveRange::notBeforeMillis),
-                copies.segments().values().stream().map(SegmentCopies::lastTimestampMillis))
-            .reduce(0L, Math::max);
+        topic.ranges().stream()
+            .map(ActiveRange::notBeforeMillis)
+            .reduce(copies.lastTimestampMillis(), Math::max);
     long start = firstUnusedPosition();
     return new RecoveryStep.Reopen(
         topic.id(),
@@ -169,14 +178,12 @@ final class TopicRebuild {
    * otherwise. The descriptors give the possible gaps of earlier revivals and recoveries.
    */
   private List<PossibleGap> possibleGaps(List<KeyRange> ranges, long start) {
-    Set<PossibleGap> gaps = new LinkedHashSet<>();
-    Set<KeyRange> whole = new HashSet<>();
-    for (SegmentCopies segment : copies.segments().values()) {
-      gaps.addAll(segment.descriptor().possibleGaps());
-      if (segment.wasNeverSealed()) {
-        whole.add(segment.segment().keys());
-      }
-    }
+    Set<PossibleGap> gaps = new LinkedHashSet<>(copies.possibleGaps());
+    Set<KeyRange> whole =
+        copies.lastOfEachRange().stream()
+            .filter(SegmentCopies::wasNeverSealed)
+            .map(last -> last.segment().keys())
+            .collect(Collectors.toSet());
     ranges.stream()
         .filter(keys -> !whole.contains(keys))
         .forEach(keys -> gaps.add(new PossibleGap(keys, start, context.loop().wallMillis())));
@@ -198,7 +205,7 @@ final class TopicRebuild {
   private List<KeyRange> latestRanges() {
     NavigableMap<Long, KeyRange> byNumber = new TreeMap<>();
     topic.ranges().forEach(range -> byNumber.put(range.id().number(), range.keys()));
-    copies.segments().forEach((number, found) -> byNumber.put(number, found.segment().keys()));
+    copies.lastOfEachRange().forEach(last -> byNumber.put(last.number(), last.segment().keys()));
     NavigableMap<Long, KeyRange> ranges = new TreeMap<>();
     KeyRange.cut(topic.settings().minRanges()).forEach(keys -> ranges.put(keys.from(), keys));
     for (KeyRange keys : byNumber.values()) {

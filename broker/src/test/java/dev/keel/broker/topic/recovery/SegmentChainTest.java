@@ -125,11 +125,31 @@ class SegmentChainTest {
     assertThat(topic().locations(StepFunction.ZERO)).isInstanceOf(Result.Failed.class);
   }
 
+  @Test
+  void aLongHistoryIsChainedAFewSegmentsAtATime() {
+    found(1, 0, null, 1, 1);
+    for (long number = 2; number <= 1000; number++) {
+      found(number, number - 1, before(number - 1, number - 2, number - 1), number, number);
+    }
+
+    var chain = new SegmentChain(topic(), copies, 0);
+    int chained = 0;
+    for (boolean finished = false; !finished; chained = chain.findings().size()) {
+      finished = chain.advance(10);
+      assertThat(chain.findings().size() - chained).isLessThanOrEqualTo(10);
+    }
+
+    assertThat(chain.findings()).hasSize(1000);
+    assertThat(chain.predecessors()).containsExactly(before(1000, 999, 1000));
+  }
+
   /** Twice, as after a failover. Each is a segment's number and end. */
   private void assertRebuiltAs(Tuple... segments) {
     for (int attempt = 0; attempt < 2; attempt++) {
       apply(new TopicCommand.Recover(new RecoveryStep.Declare(ID, NAME, TopicSettings.DEFAULT)));
-      for (List<Finding> findings : new SegmentChain(topic(), copies, 0).findings()) {
+      var chain = new SegmentChain(topic(), copies, 0);
+      assertThat(chain.advance(Integer.MAX_VALUE)).isTrue();
+      for (List<Finding> findings : chain.findings()) {
         apply(new TopicCommand.Recover(new RecoveryStep.Adopt(ID, findings)));
       }
       assertThat(topic().sealedSegments().oldest(9))
