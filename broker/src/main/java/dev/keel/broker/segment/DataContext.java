@@ -39,6 +39,14 @@ public record DataContext(
     }
   }
 
+  /** Lets a vnode's recovery tell a lone copy's records from a failed writer's tail. */
+  void noteSealedEnd(SegmentId segment, long end) {
+    SegmentDescriptor stored = SegmentDescriptor.decode(store.descriptor(segment));
+    if (stored != null && stored.sealedEnd() != end) {
+      store.describe(segment, stored.sealedAt(end).encode());
+    }
+  }
+
   /**
    * Such a segment takes no more records, whether or not it has a copy here that could be fenced.
    */

@@ -127,6 +127,7 @@ public final class ReplicaRequestHandler {
         new CopyFetcher.Target(request.id(), request.start(), request.end(), request.replicas()),
         done.delegateFailure(
             full -> {
+              context.noteSealedEnd(request.id(), request.end());
               if (store.damagedEnd(request.id()).isEmpty()) {
                 store.markComplete(request.id());
               }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What every replica stores beside its copy of a segment, so that the topic can be rebuilt from the
- * copies if its vnode is lost. All of it had been committed when the segment was opened.
+ * copies if its vnode is lost. All of it has been committed.
  *
  * @param layoutVersion tells which is the later of two topics of one name
  * @param predecessors for each of its keys that has had any, the last segment with records. Their
@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasNames whether the topic knew any producer by name. If not, a recovery need not search
  *     the predecessors for any
  * @param possibleGaps those between its predecessors and it
+ * @param sealedEnd 0 until the copy is completed
  */
 public record SegmentDescriptor(
     TopicName topic,
@@ -27,7 +28,8 @@ public record SegmentDescriptor(
     Segment segment,
     List<Predecessor> predecessors,
     boolean hasNames,
-    List<PossibleGap> possibleGaps) {
+    List<PossibleGap> possibleGaps,
+    long sealedEnd) {
   private static final Codec<SegmentDescriptor> CODEC = Codec.of(SegmentDescriptor.class);
 
   /** Of a segment that is being opened, and follows no possible gap. */
@@ -47,12 +49,26 @@ public record SegmentDescriptor(
         segment,
         predecessors,
         hasNames,
-        List.of());
+        List.of(),
+        0);
   }
 
   /** Null if nothing was stored. */
   public static @Nullable SegmentDescriptor decode(Bytes stored) {
     return stored.length() == 0 ? null : CODEC.decode(stored);
+  }
+
+  public SegmentDescriptor sealedAt(long end) {
+    return new SegmentDescriptor(
+        topic,
+        settings,
+        settingsVersion,
+        layoutVersion,
+        segment,
+        predecessors,
+        hasNames,
+        possibleGaps,
+        end);
   }
 
   public Bytes encode() {

@@ -40,8 +40,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>where a later one says that it does. If no copy reaches so far, the rest is a gap;
  *   <li>at its start, if a later one passes over it;
- *   <li>where two copies agree, if its successor has no copy left, since a tail that only one has
- *       may lie on positions that the successor used;
+ *   <li>as far as it cannot be a failed writer's tail, if its successor has no copy left. A tail's
+ *       records may have been sent again, and readers have passed them;
  *   <li>at its longest copy, if nothing follows it. That has every acknowledged record that
  *       survives.
  * </ul>
@@ -232,9 +232,14 @@ final class SegmentChain {
         .filter(
             between ->
                 between.number() > segment.id().number() && between.keys().overlaps(segment.keys()))
-        .map(between -> Math.min(onTwo, between.start()))
+        .map(between -> Math.min(Math.max(onTwo, withoutTail(found, between)), between.start()))
         .min(Long::compare)
         .orElse(segment.start());
+  }
+
+  /** A seal that leaves a longer copy has its successor start beyond the segment's limit. */
+  private static long withoutTail(SegmentCopies found, Predecessor later) {
+    return later.start() < found.segment().positionLimit() ? found.endOn(1) : found.sealedUpTo();
   }
 
   /** With no whole copy but a replica that is lost, it is left for an operator to revive. */

@@ -23,6 +23,7 @@ final class SegmentCopies {
   private final List<Copy> copies = new ArrayList<>(3);
 
   private SegmentDescriptor descriptor;
+  private long sealedEnd;
   private List<DiskId> unfenced = List.of();
   private List<DiskId> lastFollowers = List.of();
 
@@ -34,6 +35,7 @@ final class SegmentCopies {
     if (copy.descriptor().settingsVersion() > descriptor.settingsVersion()) {
       descriptor = copy.descriptor();
     }
+    sealedEnd = Math.max(sealedEnd, copy.descriptor().sealedEnd());
     if (copy.unfenced()) {
       unfenced = Stream.concat(unfenced.stream(), Stream.of(holder)).toList();
     }
@@ -77,6 +79,11 @@ final class SegmentCopies {
   long endOn(int count) {
     return Math.max(
         segment().start(), copies.size() < count ? 0 : copies.get(count - 1).intact().end());
+  }
+
+  /** How far an intact copy is known to lie within the seal, by the word of a completed one. */
+  long sealedUpTo() {
+    return Math.min(sealedEnd, endOn(1));
   }
 
   long lastTimestampMillis() {

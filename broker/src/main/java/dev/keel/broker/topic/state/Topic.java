@@ -227,7 +227,8 @@ public final class Topic {
         range.segment(),
         range.predecessors(),
         producers().hasNames(),
-        gaps.possibleBefore(range));
+        gaps.possibleBefore(range),
+        0);
   }
 
   public boolean hasOfflineRange(ClusterMap map) {

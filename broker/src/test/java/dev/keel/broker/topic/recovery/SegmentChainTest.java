@@ -84,6 +84,24 @@ class SegmentChainTest {
   }
 
   @Test
+  void aLoneCopyIsWholeIfItsMissingSuccessorDidNotJumpAhead() {
+    found(1, 0, null, 10);
+    found(3, 12, before(2, 10, 12), 20, 20);
+
+    assertRebuiltAs(tuple(1L, 10L), tuple(3L, 20L));
+  }
+
+  @Test
+  void aLoneCopyThatWasNeverCompletedMayBeATailIfItsMissingSuccessorDid() {
+    long far = Segment.MAX_RECORDS;
+    found(1, 0, null, 10);
+    found(3, far + 2, before(2, far, far + 2), far + 3, far + 3);
+
+    assertRebuiltAs(tuple(3L, far + 3));
+    assertThat(topics.tails().all()).extracting(PossibleTail::from).containsExactly(0L);
+  }
+
+  @Test
   void whatNoCopyReachesIsAGap() {
     found(1, 0, null, 4);
     found(2, 10, before(1, 0, 10), 11, 11);

@@ -164,6 +164,32 @@ class RecoveryLossesTest {
         .containsExactly("a2");
   }
 
+  @ParameterizedTest(name = "after a failover: {0}")
+  @ValueSource(booleans = {false, true})
+  void aLoneCopyWhoseSuccessorHasNoneIsRead(boolean failover) {
+    List<SimBroker> lost = vnode.replicas();
+    SimBroker holder =
+        vnode
+            .rollUntil(TOPIC, on -> !lost.containsAll(on) && lost.containsAll(on.subList(1, 3)))
+            .getFirst();
+    vnode.publish(TOPIC, "a2");
+    if (failover) {
+      holder.restart();
+      cluster.runFor(Duration.ofSeconds(2));
+    }
+    vnode.rollUntil(TOPIC, lost::containsAll);
+    vnode.publish(TOPIC, "a3");
+    vnode.rollUntil(TOPIC, on -> !lost.containsAll(on));
+    vnode.publish(TOPIC, "a4");
+    cluster.runFor(Duration.ofSeconds(15));
+
+    vnode.loseAll();
+    vnode.recover();
+
+    assertThat(new SkippingReader(cluster, TOPIC, Start.EARLIEST).eventsUpTo("a4"))
+        .containsSubsequence("a2", "CURSOR_EXPIRED", "a4");
+  }
+
   /** The disks that are left are the same in both cases. */
   @ParameterizedTest(name = "lost: {0}")
   @ValueSource(booleans = {false, true})
