@@ -10,4 +10,4 @@ If that copy lags behind the cursor, the member must still wait, or fetch with n
 
 **Test:** `SignedEndTest.anOfflineRange*`.
 
-**Cost:** while a range is offline, a cursor that was made by hand can cover records that its survivor holds and that were never acknowledged. No cursor that Keel gave out does.
+**Cost:** while a range is offline, a cursor that was made by hand can cover records that its survivor holds and that were never acknowledged. No cursor that Keel gave out does ([200](200-forged-cursor-in-an-offline-range.md)).

@@ -12,6 +12,7 @@ import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.keys.StepFunction;
+import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +67,23 @@ class SignedEndTest extends PermitFixture {
         new DecodedCursor(Map.of(segment.id().topic(), StepFunction.flat(2)), real.issuer());
 
     assertThat(cluster.awaitFailure(calls.commit(holder, token, beyond, false)).isRefusal())
+        .isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(bug = 200, with = "Expected a failure")
+  void anOfflineRangeVouchesForNothingThatWasNeverAcknowledged() {
+    DecodedCursor real = DecodedCursor.of(cursorAfterARecord());
+    List<SimBroker> followers = keepersOf(segment).subList(1, 3);
+    followers.forEach(follower -> follower.machine().pause());
+    var unacknowledged = probe.produce(segment, 0, 1, "a tail");
+    cluster.runFor(Duration.ofMillis(100));
+    takeOfflineAllBut(0);
+    assertThat(unacknowledged).isCompletedExceptionally();
+    var forged =
+        new DecodedCursor(Map.of(segment.id().topic(), StepFunction.flat(2)), real.issuer());
+
+    assertThat(cluster.awaitFailure(calls.commit(holder, token, forged, false)).isRefusal())
         .isTrue();
   }
 
