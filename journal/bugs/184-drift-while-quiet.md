@@ -6,7 +6,8 @@
 
 **Cause:** a writer compares clocks only while it writes, and stamped the record before the comparison that the record began had ended.
 
-**Fix:** if the last comparison is over 5 s old, records wait for the next, for up to 250 ms (`TimestampClock.whenCompared`).
+**Fix:** if the last comparison is over 5 s old, records wait for the next, for up to 50 ms (`TimestampClock.whenCompared`).
+The limit was 250 ms at first. A writer that was cut off then held its record for longer than `OrphanedTailTest` allows.
 
 **Test:** `StrayClockTest`.
 

@@ -26,7 +26,7 @@ public final class TimestampClock {
   private static final long STALE_MILLIS = Duration.ofSeconds(5).toMillis();
 
   /** One segment's silent followers must not hold up the other segments. */
-  private static final Duration MAX_WAIT = Duration.ofMillis(250);
+  private static final Duration MAX_WAIT = Duration.ofMillis(50);
 
   private final Loop loop;
   private final DiskId self;
