@@ -9,7 +9,8 @@ import dev.keel.common.Cursor;
  * @param lagRecords how many records lie ahead of the committed cursor
  * @param lagMillis the age of the oldest of those records
  * @param lagEstimated a range is offline, and may have records that were not counted; or a long
- *     history is still being searched
+ *     history is still being searched; or the count is a share of a segment whose keys have been
+ *     read unevenly
  */
 public record GroupInfo(
     String name,

@@ -659,7 +659,7 @@ components:
       properties:
         records: {$ref: "#/components/schemas/Count", description: How many lie ahead of the committed cursor.}
         seconds: {type: number, description: The age of the oldest.}
-        estimated: {type: boolean, description: "A range is offline, and may have records that were not counted. Or a long history is still being searched."}
+        estimated: {type: boolean, description: "A range is offline, and may have records that were not counted. Or a long history is still being searched. Or the count is a share of a segment whose keys were read unevenly."}
     Cluster:
       type: object
       required: [id, serving, maxRecordBytes, featureLevel, underReplicated, offlineTopics, orphanedRecords, orphanedTails, brokers, vnodes, problems]

@@ -3,11 +3,11 @@ package dev.keel.protocol.topic;
 /**
  * Consumer lag: how far a cursor is behind the end of a topic.
  *
- * @param records exact, except for history that the cursor has passed for only some of its keys.
- *     Unless it is estimated, it is 0 just if no record is ahead
+ * @param records exact, unless it is estimated
  * @param millis the age of the oldest record ahead of it
  * @param estimated a range is offline, and was measured by its surviving copy, if it has one; or
- *     the search for the cursor's next record has yet to end
+ *     the search for the cursor's next record has yet to end; or the cursor has passed some records
+ *     for only some of their segment's keys
  */
 public record Lag(long records, long millis, boolean estimated) {
   public static final Lag NONE = new Lag(0, 0, false);

@@ -218,9 +218,14 @@ public final class PositionResolver {
       Topic topic, StepFunction cursor, StepFunction tail, boolean estimated, Callback<Lag> done) {
     StepFunction from = topic.skipMissing(cursor);
     double records = topic.sealedSegments().recordsAhead(from);
+    double inDoubt = topic.sealedSegments().recordsInDoubt(from);
     for (ActiveRange range : topic.ranges()) {
-      records += range.segment().recordsAhead(from, tail.at(range.keys().from()));
+      long end = tail.at(range.keys().from());
+      records += range.segment().recordsAhead(from, end);
+      inDoubt += range.segment().recordsInDoubt(from, end);
     }
+    // One alone is the record at which the search stopped, and so is ahead.
+    boolean guessed = inDoubt > 1;
     long count = (long) Math.ceil(records);
     long now = context.loop().wallMillis();
     forEachLocation(
@@ -236,7 +241,7 @@ public final class PositionResolver {
         done.<List<Long>>delegateFailure(
             timestamps -> {
               long oldest = timestamps.stream().min(Long::compare).orElse(now);
-              done.ok(new Lag(count, Math.max(0, now - oldest), estimated));
+              done.ok(new Lag(count, Math.max(0, now - oldest), estimated || guessed));
             }));
   }
 

@@ -150,6 +150,27 @@ public final class SealedSegmentIndex {
   }
 
   /**
+   * How many records {@link #recordsAhead} may have guessed at, since a cursor has passed them for
+   * only some keys. A block that it need not unpack counts whole.
+   */
+  public double recordsInDoubt(StepFunction cursor) {
+    NextSegmentSearch next = new NextSegmentSearch(cursor);
+    double[] records = {0};
+    search(
+        summary -> {
+          boolean holdsCursor = next.needs(summary);
+          KeySet behind = next.foundKeys();
+          records[0] += holdsCursor || behind.equals(KeySet.ALL) ? 0 : summary.recordsOf(behind);
+          return holdsCursor;
+        },
+        each -> {
+          next.offer(each);
+          records[0] += each.segment().recordsInDoubt(cursor, each.end());
+        });
+    return records[0];
+  }
+
+  /**
    * For each key, the end of its leading segments whose last timestamps lie before a time. A key
    * stops at its first segment that does not: a later one may have lower timestamps, from a wrong
    * clock.

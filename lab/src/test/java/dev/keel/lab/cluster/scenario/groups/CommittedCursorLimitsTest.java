@@ -136,6 +136,20 @@ class CommittedCursorLimitsTest {
     assertThat(lag.records()).isEqualTo(others);
   }
 
+  @ParameterizedTest(name = "the other half has passed the parent: {0}")
+  @ValueSource(booleans = {false, true})
+  void aLagIsExactOrIsCalledEstimated(boolean passed) {
+    cluster.publish("arrivals", "a1", "a2", "a3", "a4");
+    cluster.await(cluster.admin().split("arrivals", Bytes.EMPTY));
+    KeyRange idle = KeyRange.ALL.halves().get(hashOf("a") < KeyRange.SPACE / 2 ? 1 : 0);
+    StepFunction cursor = StepFunction.over(idle, passed ? 4 : 0).max(StepFunction.ZERO);
+    var request = new MeasureLag(new TopicName("arrivals"), topic, cursor);
+
+    Lag lag = cluster.await(new RawClient(cluster).send(cluster.leaderFor("arrivals"), request));
+
+    assertThat(lag.estimated()).isEqualTo(lag.records() != 4);
+  }
+
   private static long hashOf(String key) {
     return KeyRange.hash(Bytes.utf8(key));
   }
