@@ -87,7 +87,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [80](bugs/80-torn-group-taken-for-damage.md) | A torn journal group passed for damage, so a power cut quarantined a sound disk | fixed |
 | [81](bugs/81-failed-stat-taken-for-absence.md) | One failed `stat` at a start quarantined a sound disk | fixed |
 | [82](bugs/82-removed-broker-rejoins.md) | A broker that was removed while it was away rejoined by itself | fixed |
-| [83](bugs/83-first-seconds-of-a-minority.md) | For its first seconds, a minority that has two replicas takes produces and commits | **open** |
+| [83](bugs/83-first-seconds-of-a-minority.md) | For its first seconds, a minority that has two replicas takes produces and commits | fixed |
 | [84](bugs/84-skipped-numbers-acknowledged.md) | A named producer's record was acknowledged and dropped if later numbers had been sent first | fixed |
 | [85](bugs/85-anothers-producer-name.md) | A token could use another's producer name or id, so that its records were acknowledged and dropped | fixed |
 | [86](bugs/86-deletion-revives.md) | A deletion that did not finish left its topic revived | fixed |
@@ -117,7 +117,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [111](bugs/111-too-large-renumbers.md) | Python and Node stored records twice if a request was too large after a smaller one had gone unanswered | fixed |
 | [112](bugs/112-a-timeout-for-each-part.md) | In an outage, a Python or Node producer took a whole timeout for every few records | fixed |
 | [113](bugs/113-empty-page-before-the-end.md) | A Java reader's poll came back empty before it had reached the end | fixed |
-| [114](bugs/114-resent-records-in-a-tail.md) | A listed tail may end with records that their producer resent, and `republish` stores those twice | **open** |
+| [114](bugs/114-resent-records-in-a-tail.md) | A listed tail may end with records that their producer resent, and `republish` stores those twice | fixed |
 | [115](bugs/115-damage-inside-a-tail.md) | Damage inside an orphaned tail hid the intact records behind it | fixed |
 | [116](bugs/116-tail-of-the-last-second.md) | A tail is dropped unreported if its holder crashed within a second of the rolled-back writes | fixed |
 | [117](bugs/117-sound-brokers-stop-at-a-cold-start.md) | At a cold start, a minority of old copies made every sound broker stop and ask to be emptied | fixed |
@@ -153,7 +153,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [147](bugs/147-python-member-on-a-slowed-link.md) | A Python member whose link turned slow was expelled at every large batch | fixed |
 | [148](bugs/148-frozen-through-a-revival.md) | Replicas that were frozen through a revival acknowledged records that were lost | **open** |
 | [149](bugs/149-two-clocks-ahead.md) | Two clocks of three that are ahead together delete young records | fixed |
-| [150](bugs/150-expiry-with-no-copy-left.md) | Keys that had no record in a deleted segment are called expired, if all its copies were gone | **open** |
+| [150](bugs/150-expiry-with-no-copy-left.md) | Keys that had no record in a deleted segment were called expired, if all its copies were gone | fixed |
 | [151](bugs/151-unheard-restore.md) | A named producer that meets no broker that it knew vouches for records that a restore took back | fixed |
 | [152](bugs/152-revocation-at-a-cut.md) | A revocation was confirmed though the brokers that went on serving never heard it | fixed |
 | [153](bugs/153-flood-of-views.md) | Any token stalled a broker by asking for the cluster's view over and over | fixed |
@@ -169,13 +169,13 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [163](bugs/163-equal-record-refused-for-ever.md) | A Kafka producer that sent an equal record after a failure was refused for ever | fixed |
 | [164](bugs/164-gate-behind-the-fair-queue.md) | With four to nine brokers, groups' requests escaped the fair queue | fixed |
 | [165](bugs/165-roster-names-topics.md) | Any token could read the names of the topics in `--kafka-partitions` | fixed |
-| [166](bugs/166-change-of-leader-reorders.md) | A change of leader reorders a Kafka producer without idempotence, though nothing is retried | **open** |
+| [166](bugs/166-change-of-leader-reorders.md) | A change of leader reorders a Kafka producer without idempotence, though nothing is retried | fixed |
 | [167](bugs/167-recovery-below-live-cursors.md) | A vnode's recovery could go on below live cursors, so a group skipped new records | fixed |
 | [168](bugs/168-segment-cut-off-through-a-recovery.md) | Replicas that were cut off through a vnode's recovery acknowledged records that were lost | fixed |
 | [169](bugs/169-tail-takes-lost-ids.md) | A recovery gave a failed writer's unacknowledged records the ids of others | fixed |
 | [170](bugs/170-unseen-segment-not-listed.md) | A segment that a recovery never saw could not be read when its broker returned | fixed |
-| [171](bugs/171-silent-loss-at-the-end.md) | Readers are not told of records that a recovery or a revival gives up at the very end of a range | **open** |
-| [172](bugs/172-name-unknown-to-the-survivor.md) | After a vnode's recovery, the resend of a name that the survivor lacks is stored twice | **open** |
+| [171](bugs/171-silent-loss-at-the-end.md) | Readers were not told of records that a recovery or a revival gave up at the very end of a range | fixed |
+| [172](bugs/172-name-unknown-to-the-survivor.md) | After a vnode's recovery, the resend of a name that the survivor lacks is stored twice | fixed |
 | [173](bugs/173-offline-range-and-another-gateway.md) | An offline range stopped every key of a member that had changed gateways | fixed |
 | [174](bugs/174-too-many-signed-ends.md) | A member of over 32,000 ranges could not commit | fixed |
 | [175](bugs/175-cleared-tail-after-a-recovery.md) | A vnode's recovery lists a tail that the audit had dismissed | fixed |
@@ -183,12 +183,29 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [177](bugs/177-old-failure-cuts-the-wait.md) | A failure of long ago cut short retention's wait for an unreadable segment | fixed |
 | [178](bugs/178-one-pass-for-a-view.md) | An administrative command gives up on a sound cluster whose first answer takes over 0.9 s | fixed |
 | [179](bugs/179-lost-broker-after-a-root-recovery.md) | After the root's recovery, a running broker that was dropped as lost could not join again | fixed |
-| [180](bugs/180-witness-of-a-rollback-crashes.md) | After a volume's late rollback, the sound broker that returns crashes at every start | **open** |
-| [181](bugs/181-tail-behind-a-cursor.md) | A vnode's recovery can bring back a failed writer's records behind a live cursor | **open** |
+| [180](bugs/180-witness-of-a-rollback-crashes.md) | After a volume's late rollback, the sound broker that returns crashes at every start | fixed |
+| [181](bugs/181-tail-behind-a-cursor.md) | A vnode's recovery brought back a failed writer's records behind a live cursor, silently | fixed |
 | [182](bugs/182-descriptor-length.md) | A journal that decoded wrongly exhausted the heap, where it should have been named | fixed |
-| [183](bugs/183-elections-after-full-disks.md) | After every disk has been full, reads can time out for minutes | **open** |
+| [183](bugs/183-elections-after-full-disks.md) | After every disk had been full, reads could time out for minutes | fixed |
 | [184](bugs/184-drift-while-quiet.md) | After a quiet spell a writer stamped records by clocks that had drifted | fixed |
+| [185](bugs/185-other-records-under-used-numbers.md) | The Kafka listener acknowledged and dropped new records that came under used numbers | fixed |
+| [186](bugs/186-remade-between-fetches.md) | A gRPC member's cursor was called invalid when one of its topics was made again | fixed |
 | [187](bugs/187-uneven-leaderships.md) | With hundreds of brokers, leaderships can differ by two | **open** |
+| [188](bugs/188-readers-exhaust-the-heap.md) | A few dozen slow readers of a wide topic exhausted a broker's heap | fixed |
+| [189](bugs/189-documented-install.md) | A broker that was installed as the guide says did not start | fixed |
+| [190](bugs/190-planning-outlasts-an-election.md) | In a large cluster, one round of the root's planning outlasts an election's timeout | fixed |
+| [191](bugs/191-retry-storm-during-a-cut.md) | While a minority leads a vnode, its clients retry in a storm | fixed |
+| [193](bugs/193-unacknowledged-at-an-old-leader.md) | Batches that Kafka's Java producer had in flight at an old leader were stored again under new numbers | fixed |
+| [196](bugs/196-size-retention-deletes-the-newest.md) | Retention by size deleted some of the newest records of a topic with several ranges | fixed |
+| [197](bugs/197-recovery-overlooks-quiet-topics.md) | A vnode's recovery lost whole topics that had intact copies | fixed |
+| [198](bugs/198-lone-copy-taken-for-a-tail.md) | A vnode's recovery took a whole sealed segment for an orphaned tail | fixed |
+| [199](bugs/199-recovery-of-a-long-history.md) | The recovery of a topic with a long history stalled the control loop | fixed |
+| [200](bugs/200-forged-cursor-in-an-offline-range.md) | A forged cursor can cover an offline range's unacknowledged records | **open** |
+| [202](bugs/202-stalls-at-cut-links.md) | A few cut links stalled produces, joins and deliveries for as long as they lasted | fixed |
+| [203](bugs/203-unprintable-exception.md) | A handler's exception whose message threw stopped the whole Java client | fixed |
+| [210](bugs/210-python-callback-exits.md) | A Python callback that called `sys.exit` made `flush` and `close` hang | fixed |
+| [211](bugs/211-poll-interval-adds-the-wait.md) | In Python and Node, a hung member kept its keys for its last poll's whole wait too | fixed |
+| [212](bugs/212-guessed-lag-called-exact.md) | A lag that was a guess was not marked as estimated | fixed |
 
 ## Before the numbered list
 

@@ -2,6 +2,8 @@
 
 **Showed:** a writer and one follower acknowledged two records while the other follower was cut off. The writer died, and the first follower was restored from before them. The followers sealed the segment without those records. Raft entries can be taken back in the same way.
 
+**Found by:** a developer or a reviewer of the fixes; which was not recorded.
+
 **Cause:** only the dead broker knows that the disk once held more.
 
 **Fix, for a restore of files:** a copy is not the same disk, as had been assumed: its files have other inode numbers and change times. A broker records those (`DirectoryStamp`), and one that finds them changed

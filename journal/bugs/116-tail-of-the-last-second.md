@@ -2,6 +2,8 @@
 
 **Showed:** a follower acknowledged a record, the writer crashed at once, and the follower was restored from a backup that lacked only that record. No tail was listed.
 
+**Found by:** a developer or a reviewer of the fixes; which was not recorded.
+
 **Cause:** The writer saved its peers' watermarks every 800 ms, so no disk showed the rollback.
 
 **Fix:** one restored disk cannot take a record that all three replicas have flushed, so the writer now waits for all three. If one is down, full, behind, or late by 10 to 20 ms (longer when all are slow), the other two

@@ -2,6 +2,8 @@
 
 **Showed:** a writer and one follower were frozen, and an operator revived their range. They woke out of reach of the survivor and of the topic's leader, and acknowledged a record in the old segment.
 
+**Found by:** a developer or a reviewer of the fixes; which was not recorded.
+
 **Cause:** a revival ends a segment without fencing a majority. A writer gave up its segments when it was cut off, but not when it had stood still.
 
 **Fix, for a frozen process:** a writer whose loop has stalled for 5 s abandons its segments before it acknowledges anything (`DataLoopStalls`), as it [drops its permits](32-permit-after-a-revival.md).

@@ -2,6 +2,8 @@
 
 **Showed:** a range was split, and all three copies of its parent segment were lost. After retention a cursor that had read that segment's only record was told `CURSOR_EXPIRED`, for the other half.
 
+**Found by:** the authors of the documents, which admitted it.
+
 **Cause:** only the records say which keys a segment had. Without them [the floor](29-expiry-while-replicas-are-away.md) is raised for all its keys, and every cursor below it was called expired.
 So was a cursor for only some keys of a gap, or of a segment that a recovery found deleted.
 

@@ -2,6 +2,8 @@
 
 **Showed:** a range's last records were only on lost brokers. After the [vnode's recovery](43-lost-vnode.md), a reader went from the records before them to the new ones with no error.
 
+**Found by:** a reviewer of the fixes of recovery.
+
 **Cause:** a gap was known only from a later segment or a seal, and there is neither. Two replicas acknowledge a record while the third is away, so the disks that are left are byte for byte the same whether or not the lost two took one.
 Keel could say only "expired", which may be false, or nothing.
 

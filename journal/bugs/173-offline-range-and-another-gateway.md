@@ -3,6 +3,8 @@
 **Showed:** on the simulator. A member fetched a record, two of its range's replicas died, and the member went on through another gateway, as it must if its own was one of the two.
 Every fetch and commit with its cursor then failed as `UNAVAILABLE`, also for healthy topics. Two lost replicas should take only their own range's keys offline (D10).
 
+**Found by:** a reviewer of the fixes.
+
 **Cause:** a gateway has neither a cached position nor a [signed end](104-commit-from-the-future.md) for what another one delivered. So the topic was asked, and it needed the range's writer.
 
 **Fix:** while a range lacks a majority, its surviving copy vouches for the positions that it holds (`PositionResolver.checkAtSurvivor`). A revival keeps those records too.

@@ -3,6 +3,8 @@
 **Showed:** in the outside check's `snapshot_ambush` (seed 320011), the only broker that had the acknowledged records stopped at both of its starts with `a batch begins at the end of its copy`.
 The restored disk went on serving for 105 s after the first, and the cluster did not recover.
 
+**Found by:** the tester who ran the outside checks.
+
 **Cause:** the rollback of [109](109-rollback-without-a-witness.md) takes back Raft entries, so a segment's number was given out again. The witness still had the first segment of that number, and
 `CopyFetcher.extend` took it for a prefix of the second. Two such segments with the same start would have been mixed without any error.
 

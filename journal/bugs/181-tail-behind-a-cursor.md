@@ -2,6 +2,8 @@
 
 **Showed:** in random scenarios, a reader that ran through a [recovery](43-lost-vnode.md) never got a few records that a new reader got, and was told nothing. A producer that resends one is told that it is stored.
 
+**Found by:** a reviewer of the fixes of recovery.
+
 **Cause:** the lost replicas sealed a segment below its writer's tail, and a reader followed them to the successor's start. The recovery finds no trace of either, and keeps the longest copy, since such a tail cannot be told from acknowledged records.
 The start lies beyond that tail if a replica had ever been restarted, and since [169](169-tail-takes-lost-ids.md) always.
 

@@ -2,6 +2,8 @@
 
 **Showed:** two brokers of five acknowledged records just after their cut. The brief says that a minority refuses. Nothing diverges: the other side has one replica, and cannot write those keys. Nothing is lost, unless an operator then gives the small side up in a recovery.
 
+**Found by:** the authors of the documents, which admitted it.
+
 **Cause:** an acknowledgment needs a majority of the replicas, and a broker learns that it is in a minority of the brokers only afterwards.
 
 **Fix:** `QuorumGate` holds each produce and each group's request until a quorum of the roster has answered an echo that was sent after the request arrived.
