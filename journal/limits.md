@@ -156,7 +156,7 @@ two [at 100 brokers](failure-detector.md), 32 s in [the three stories](the-three
 | A recovery holds one topic's copies in the leader's heap | no bug | About 1.2 KB for each segment, so 1 GB for a topic of 100 TB in segments of the default size. A larger one needs a larger heap on the vnode's brokers |
 | Kafka's Java producer can have over five batches unacknowledged after a change of leader | fixed | 193: `IdempotentProduceTest` |
 | On a very busy machine, clients waited 2.2 to 8 s at one broker's failure | **not settled** | Bug 78 explains only Kafka's waits at pauses and isolations |
-| `OverloadTest`'s two cases of disks that cannot keep up fail on about one other seed in ten | **not settled** | They store 8 to 13% less since the fix of 116. Before it, one failed on one seed in 16 |
+| `OverloadTest`'s two cases of disks that cannot keep up fail on about one other seed in ten | fixed | 207 |
 | Seed 3002715 of `simulate` fails at 4b158c97 | fixed | A fault of the harness. A broker rightly stopped at an injected failure of fsync, in a restart of its own. That now counts as a crash, which only such a failure excuses: `FailedRestartTest` |
 | `DamageTest` no longer demands that a read notices a flipped header or root | fixed | It does again, for every byte that the file had before 159 |
 

@@ -25,7 +25,7 @@ not in time, so the simulator runs the same code.
 
 **A window for each client and broker.** A refusal alone makes things worse if it is answered with a resend: in the simulator, with slow disks
 and tiny storage, a producer sent ten times what was stored, with a look-up for every few refusals. Halving the window was not enough, since a refusal
-takes all that is in flight; so one small batch now goes ahead after each.
+takes all that is in flight; so one small batch now goes ahead after each, unless an earlier batch is stored meanwhile.
 
 It has a price. A lone producer that hammers a slow disk keeps it a little busier: in `OverloadTest`'s setting it stored about 820 records a
 second before, and 670 after. With storage that is overloaded by a single batch, it was more than twice as many.

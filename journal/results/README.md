@@ -68,6 +68,8 @@ A file without `drain` rows is of a run that was stopped early, before its deliv
 
 `window-growth.txt` has the twentyfold story of `OverloadTest` on eight seeds, for three divisors of the window's growth after a response of 250 ms or more. [The journal](../overload.md#a-window-that-never-settled) reads it.
 
+`overload-seeds.txt` has its two cases of slow disks on other seeds, before and after the fix of [bug 207](../bugs/207-one-refusal-costs-throughput.md).
+
 ## The console
 
 `console.txt` has a line for each step of a visit in headless Chromium: to three real brokers, three times, and to 400 simulated ones. [The entry](../console.md#at-the-customers-counts) says how they were set up.

@@ -10,6 +10,12 @@ final class FollowerProgress extends ReplicaProgress {
   /** The position up to which batches have been sent. */
   long sent;
 
+  /**
+   * Whether it has kept up so far. If it then refuses a message as overloaded, it is waited for as
+   * if it were slow to answer.
+   */
+  boolean keepingUp;
+
   /** Set once the follower is dropped or its writer has closed. It is sent nothing more. */
   boolean removed;
 

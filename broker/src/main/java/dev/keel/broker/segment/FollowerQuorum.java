@@ -111,13 +111,17 @@ final class FollowerQuorum {
   void markLateIfBehind(long position) {
     followers.stream()
         .filter(follower -> follower.flushed < position)
-        .forEach(follower -> follower.replicator.markLate());
+        .forEach(
+            follower -> {
+              follower.keepingUp = false;
+              follower.replicator.markLate();
+            });
   }
 
-  /** Whether every follower has been sent the records up to a position, and should answer soon. */
+  /** Whether every follower should soon have flushed the records up to a position. */
   boolean allAreDue(long position) {
     for (FollowerProgress follower : followers) {
-      if (follower.sent < position || follower.replicator.isLate()) {
+      if ((follower.sent < position && !follower.keepingUp) || follower.replicator.isLate()) {
         return false;
       }
     }

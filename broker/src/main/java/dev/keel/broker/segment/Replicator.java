@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.LongSupplier;
 
 /**
  * Replicates the batches of all this broker's segments to one follower, in one message a turn. A
@@ -31,13 +32,14 @@ final class Replicator {
   /** A larger message needs several packets anyway, so it gains little by waiting. */
   private static final int SMALL_MESSAGE_BYTES = 8 << 10;
 
-  /** Small, so that live batches never queue long behind old ones. */
+  /** Beyond the live load. Small, so that live batches never queue long behind old ones. */
   private static final long CATCH_UP_WINDOW_BYTES = 2 << 20;
 
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(50);
 
   private final DataContext context;
   private final DiskId disk;
+  private final LongSupplier uncommittedBytes;
   private final Deferred sending;
   private final Deferred catchingUp;
   private final SequencedSet<FollowerProgress> lagging = new LinkedHashSet<>();
@@ -51,7 +53,8 @@ final class Replicator {
   private boolean full;
   private boolean late;
 
-  Replicator(DataContext context, DiskId disk) {
+  Replicator(DataContext context, DiskId disk, LongSupplier uncommittedBytes) {
+    this.uncommittedBytes = uncommittedBytes;
     this.context = context;
     this.disk = disk;
     this.sending = new Deferred(context.loop(), this::sendIfFewInFlight);
@@ -62,8 +65,10 @@ final class Replicator {
     if (follower.sent == batch.position()
         && inFlightBytes < LIVE_WINDOW_BYTES
         && acceptsAppends()) {
+      follower.keepingUp = true;
       enqueue(follower, List.of(batch));
     } else {
+      follower.keepingUp &= acceptsAppends();
       markLagging(follower);
     }
   }
@@ -248,13 +253,21 @@ final class Replicator {
     while (!lagging.isEmpty()
         && !reading
         && !paused
-        && inFlightBytes < CATCH_UP_WINDOW_BYTES
+        && inFlightBytes < catchUpWindowBytes()
         && acceptsAppends()) {
       FollowerProgress follower = lagging.removeFirst();
       if (follower.sent < follower.writer.end()) {
         resend(follower, follower.sent);
       }
     }
+  }
+
+  /**
+   * With less in flight than the producers have, a follower with a slow disk would never catch up,
+   * and every commit would pay for a {@link WatermarkBarrier}.
+   */
+  private long catchUpWindowBytes() {
+    return Math.min(CATCH_UP_WINDOW_BYTES + uncommittedBytes.getAsLong(), LIVE_WINDOW_BYTES);
   }
 
   private void resend(FollowerProgress follower, long from) {

@@ -239,7 +239,8 @@ public final class SegmentWriters implements ConnectionPool.Listener {
   }
 
   Replicator replicatorTo(DiskId disk) {
-    return replicators.computeIfAbsent(disk, unused -> new Replicator(context, disk));
+    return replicators.computeIfAbsent(
+        disk, unused -> new Replicator(context, disk, () -> uncommittedBytes));
   }
 
   WatermarkBarrier barrierAt(DiskId disk) {

@@ -78,6 +78,9 @@ final class InFlightWindow {
               // What was sent before the last halving says nothing of the present window.
               if (halvings == halvingsBefore) {
                 adjust(result, weight, session.loop().nanoTime() - sentNanos);
+              } else if (result instanceof Result.Ok) {
+                // But the broker is storing, so a probe would leave it idle for a round trip.
+                refusals = 0;
               }
               inFlightBytes -= weight;
               done.complete(result);

@@ -16,6 +16,8 @@ import dev.keel.lab.cluster.scenario.fixture.ManyStreamsLoad;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.record.RecordPacker;
 import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.wire.DataRequest.Produce;
+import dev.keel.protocol.wire.Frame;
 import dev.keel.simulator.Machine;
 import dev.keel.storage.StorageSettings;
 import dev.keel.storage.journal.FlushWatermarkFile;
@@ -25,6 +27,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -129,6 +132,46 @@ class OverloadTest {
 
     assertThat(outcome.refusals()).contains("OVERLOADED");
     assertThat(outcome.stored()).isGreaterThan(4_000 * 2 / 3);
+  }
+
+  /** A probe of one record would take these disks as long as a whole window does. */
+  @Test
+  void aRefusalIsFollowedByNoProbeIfAnEarlierBatchIsThenStored() {
+    StorageSettings settings = sixteenth(NO_BATCH_IS_LARGE, USUAL.sorted().stepBytes() / 4);
+    SimCluster cluster = new SimCluster(1, 3, settings.withOverloadBytes(2 * settings.sortBytes()));
+    ClientRequestCounter requests = new ClientRequestCounter(cluster);
+    cluster.createTopic(
+        "arrivals",
+        TopicSettings.DEFAULT.withSegments(1 << 30, TopicSettings.DEFAULT.segmentMillis()));
+    cluster
+        .brokers()
+        .forEach(broker -> broker.machine().drive().slowFlushesBy(Duration.ofMillis(60)));
+    Producer producer = cluster.client().producer(ProducerOptions.DEFAULT.withBufferBytes(8 << 20));
+    storedOf(cluster, producer, 3200);
+    requests.startAfresh();
+    AtomicBoolean lastAnswerWasOk = new AtomicBoolean();
+    AtomicLong needlessProbes = new AtomicLong();
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              Frame frame = Frame.CODEC.decode(sent.frame());
+              if (sent.to().startsWith("client")
+                  && (frame instanceof Frame.Answer || frame instanceof Frame.Refusal)) {
+                sent.onArrival(() -> lastAnswerWasOk.set(frame instanceof Frame.Answer));
+              } else if (frame instanceof Frame.Call call
+                  && call.request() instanceof Produce produce
+                  && produce.sequences().length == 1
+                  && lastAnswerWasOk.get()) {
+                needlessProbes.incrementAndGet();
+              }
+            });
+
+    storedOf(cluster, producer, 3200);
+    storedOf(cluster, producer, 3200);
+
+    assertThat(requests.byKind()).containsKey("OVERLOADED");
+    assertThat(needlessProbes).hasValue(0);
   }
 
   /** A sixteenth of the usual, so that it is soon overloaded. */
