@@ -29,4 +29,4 @@ still looking and being refused hundreds of times a second at the end, on all fo
 
 ## Not covered
 
-A broker whose network is slow, but never silent, finds nothing wrong with itself. As a follower it holds up nobody; as a writer it does.
+A broker whose network is slow, but never silent, finds that out only as a writer whose followers take over a second to answer. Short of that it keeps its work, which is then merely slow.

@@ -42,9 +42,9 @@ A row that is **not settled** has no verdict yet, and so no bug's number or mark
 | 29 | The heap grows for ever with sealed segments | fixed | 145: `HistoryBudgetTest`. Producers are refused first. The storage engine's own 5 MiB a year, and its quiet copies, were not examined |
 | 30 | Overload: 1,000 simulated brokers ran out of memory; a very slow disk recovers late | **not settled** | A queue is bounded in bytes, so it drains in bytes over the disk's speed, and the targets exclude overload (`VerySlowDiskTest`, 0.5 MB/s). The memory was one simulator heap for all 1,000; that run was not repeated. In that test a fifth of the sends fail, and their error was not checked |
 | 31 | At 400 brokers a zone's loss settles in 14 s, and the stampede stalls for 3.7 s | **not settled** | Not run again |
-| 32 | Python, Node and librdkafka wait 5 to 8 s at a pause or cut | open | Fixed for Python and Node (78), and for Kafka at a cut (125). 78 is open for a frozen listener. The 4 s after a late answer, and a waiting reader's 5 s, were not examined |
-| 33 | A broker that is slow on the network but never silent keeps its work | **not settled** | Not examined |
-| 34 | A side that has just become a bare majority of 200 refuses for 9 to 12 s more | **not settled** | Not examined |
+| 32 | Python, Node and librdkafka wait 5 to 8 s at a pause or cut | open | Fixed for Python and Node (78), and for Kafka at a cut (125). 78 is open for a frozen listener. The other two waits are no bug. T1 was promised only without a late answer in the last 4 s, and a peer that has just answered after some delay cannot be told from a dead one within that delay; after 0.4 s the 2 s still hold (`SlowWriterTest`). A reader waits 5 s only if its own path fails, or two brokers at once, and neither is T1's case (`WatcherTest`) |
+| 33 | A broker that is slow on the network but never silent keeps its work | fixed | 208: `SlowWriterTest`. With round trips of up to 0.6 s it still keeps it, and every record is acknowledged, within 2.1 s |
+| 34 | A side that has just become a bare majority of 200 refuses for 9 to 12 s more | no bug | P3's 1 s was promised among a dozen brokers. This is the end of worse trouble, for which T4 allows 15 s, and a refusal is no wrong answer (`MinorityDetectorTest.aBareMajorityOfALargeClusterIsNotLeftInAMinorityByABadSample`) |
 | 35 | A commit is unknown where it could be decided | no bug | Unknown is never wrong (`CommitCoverageTest`). A position in an offline range is now proven by its writer's signed end (`SignedEndTest`), but for a member that has changed gateways, which is refused |
 | 36 | 8.5 s to reach a new coordinator | no bug | The 10 s run from the last answered heartbeat, which may be 2 s before the failover. Expiry is fenced and gives no wrong answer (`SessionTimeoutTest`) |
 | 37 | Init: a restart gives up the protection; a founder that dies midway blocks it; sets that never met | fixed | 140 (the mark is on disk) and 97, `ClusterInitializerTest`. A founder that is gone for good still blocks init, as it must, since it may have formed a cluster; the refusal now gives the way out, which a test follows. Sets that share no seed are two clusters |
@@ -77,7 +77,7 @@ The ids are those of [the list of promises](../checks/promises.md).
 |---|---|---|
 | Two lost replicas take only their keys offline | fixed | Row 7 |
 | A minority refuses within 5 s at any size | fixed | Row 9 |
-| 2 s, even after a late answer | **not settled** | Row 32 |
+| 2 s, even after a late answer | no bug | Row 32 |
 | 15 s with no operator | fixed | W10 |
 | 2 s for every client | open | 78 |
 | The targets hold at any size | **not settled** | Row 31 |

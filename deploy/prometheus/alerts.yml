@@ -117,7 +117,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: '{{ $labels.instance }} keeps stalling, or its disk is slow.'
+          summary: '{{ $labels.instance }} keeps stalling, or its disk or network is slow.'
           description: >-
             Its work has moved to other brokers, and its log says which cause it found. For slow fsyncs, check the
             device and what else writes to it. For stalls, look for swapping, a CPU limit or long garbage collections.

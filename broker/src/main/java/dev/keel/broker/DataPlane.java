@@ -186,6 +186,7 @@ final class DataPlane implements RpcHandler {
         store.isFull(),
         store.isFullForMetadata(),
         store.flushDelay(),
+        writers.isNetworkSlow(),
         writers.writeLoad());
   }
 

@@ -11,7 +11,9 @@ import dev.keel.protocol.wire.DataRequest.Replicate;
 import dev.keel.runtime.Deferred;
 import dev.keel.storage.space.DiskFullRetries;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -35,6 +37,9 @@ final class Replicator {
   /** Beyond the live load. Small, so that live batches never queue long behind old ones. */
   private static final long CATCH_UP_WINDOW_BYTES = 2 << 20;
 
+  /** Far beyond a round trip between zones, and an fsync. */
+  private static final Duration OVERDUE_AFTER = Duration.ofSeconds(1);
+
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(50);
 
   private final DataContext context;
@@ -43,11 +48,15 @@ final class Replicator {
   private final Deferred sending;
   private final Deferred catchingUp;
   private final SequencedSet<FollowerProgress> lagging = new LinkedHashSet<>();
+
+  /** When each message in flight was sent. */
+  private final Deque<Long> sentNanos = new ArrayDeque<>();
+
   private List<FollowerProgress> senders = new ArrayList<>();
   private List<Replicate.Append> appends = new ArrayList<>();
   private int unsentBytes;
   private long inFlightBytes;
-  private int inFlightMessages;
+  private long answeredPromptlyNanos;
   private boolean reading;
   private boolean paused;
   private boolean full;
@@ -57,6 +66,7 @@ final class Replicator {
     this.uncommittedBytes = uncommittedBytes;
     this.context = context;
     this.disk = disk;
+    this.answeredPromptlyNanos = context.loop().nanoTime();
     this.sending = new Deferred(context.loop(), this::sendIfFewInFlight);
     this.catchingUp = new Deferred(context.loop(), this::catchUp);
   }
@@ -85,6 +95,18 @@ final class Replicator {
 
   void markLate() {
     late = true;
+  }
+
+  boolean isOverdue() {
+    return !sentNanos.isEmpty() && !isRecent(sentNanos.element());
+  }
+
+  boolean hasBeenPromptLately() {
+    return isRecent(answeredPromptlyNanos);
+  }
+
+  private boolean isRecent(long nanos) {
+    return context.loop().nanoTime() - nanos < OVERDUE_AFTER.toNanos();
   }
 
   boolean acceptsAppends() {
@@ -132,7 +154,7 @@ final class Replicator {
   }
 
   private void sendIfFewInFlight() {
-    if (inFlightMessages < MAX_SMALL_MESSAGES_IN_FLIGHT || unsentBytes >= SMALL_MESSAGE_BYTES) {
+    if (sentNanos.size() < MAX_SMALL_MESSAGES_IN_FLIGHT || unsentBytes >= SMALL_MESSAGE_BYTES) {
       send();
     }
   }
@@ -148,7 +170,8 @@ final class Replicator {
     appends = new ArrayList<>();
     unsentBytes = 0;
     inFlightBytes += bytes;
-    inFlightMessages++;
+    long sent = context.loop().nanoTime();
+    sentNanos.add(sent);
     context
         .peers()
         .call(
@@ -156,7 +179,10 @@ final class Replicator {
             request,
             result -> {
               inFlightBytes -= bytes;
-              inFlightMessages--;
+              sentNanos.remove(sent);
+              if (result instanceof Result.Ok && isRecent(sent)) {
+                answeredPromptlyNanos = context.loop().nanoTime();
+              }
               late = false;
               if (!appends.isEmpty()) {
                 sending.request();

@@ -158,6 +158,12 @@ public final class SegmentWriters implements ConnectionPool.Listener {
     return shedder.announcedLoad();
   }
 
+  /** When two followers are overdue and none is prompt, the likely cause is this broker's link. */
+  public boolean isNetworkSlow() {
+    return replicators.values().stream().filter(Replicator::isOverdue).count() >= 2
+        && replicators.values().stream().noneMatch(Replicator::hasBeenPromptLately);
+  }
+
   public boolean isEmpty() {
     return writing.isEmpty();
   }

@@ -6,7 +6,7 @@ package dev.keel.protocol.cluster;
  *
  * @param stopping it has been asked to stop, and waits for its work to be taken over
  * @param slow it is somewhat slow, as every broker is when the whole cluster is overloaded
- * @param degraded its process keeps stalling, its disk is slow, or it is in a minority
+ * @param degraded its process keeps stalling, its disk or network is slow, or it is in a minority
  * @param full its disk has no free space for more records
  * @param fullForMetadata nor has it any for new topics or groups
  * @param writeLoad what its writers take in, as {@link WriteLoads} counts it

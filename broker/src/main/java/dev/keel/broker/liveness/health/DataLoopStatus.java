@@ -8,8 +8,14 @@ import java.time.Duration;
  * @param writing whether it is the writer of any open segment
  */
 public record DataLoopStatus(
-    boolean writing, boolean full, boolean fullForMetadata, Duration flushDelay, int writeLoad) {
+    boolean writing,
+    boolean full,
+    boolean fullForMetadata,
+    Duration flushDelay,
+    boolean networkSlow,
+    int writeLoad) {
   public static final Duration PERIOD = Duration.ofMillis(200);
 
-  static final DataLoopStatus NONE = new DataLoopStatus(false, false, false, Duration.ZERO, 0);
+  static final DataLoopStatus NONE =
+      new DataLoopStatus(false, false, false, Duration.ZERO, false, 0);
 }

@@ -21,6 +21,9 @@ public final class HealthMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
   private static final Duration TICK = Duration.ofMillis(100);
 
+  /** The wait for which a slow network counts, which is a stall to both detectors. */
+  private static final Duration SLOW_NETWORK_DELAY = Duration.ofSeconds(1);
+
   private final Loop loop;
   private final DiskId self;
   private final Consumer<BrokerCondition> onChange;
@@ -75,7 +78,9 @@ public final class HealthMonitor {
   private void tick() {
     Duration elapsed = Duration.ofNanos(loop.nanoTime() - lastTickNanos);
     lastTickNanos += elapsed.toNanos();
-    Duration longestWait = Collections.max(List.of(elapsed.minus(TICK), data.flushDelay()));
+    Duration networkDelay = data.networkSlow() ? SLOW_NETWORK_DELAY : Duration.ZERO;
+    Duration longestWait =
+        Collections.max(List.of(elapsed.minus(TICK), data.flushDelay(), networkDelay));
     slow.sample(elapsed, longestWait);
     degraded.sample(elapsed, longestWait);
     updateCondition();
@@ -95,7 +100,7 @@ public final class HealthMonitor {
             data.writeLoad());
     if (now.degraded() && !condition.degraded()) {
       LOG.warn(
-          "This broker keeps stalling, or its disk is slow, so it asks others to take its work.");
+          "This broker keeps stalling, or its disk or network is slow, so it asks others to take its work.");
     } else if (condition.degraded() && !now.degraded()) {
       LOG.info("This broker has stopped stalling, and takes work again.");
     }
