@@ -203,9 +203,12 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [200](bugs/200-forged-cursor-in-an-offline-range.md) | A forged cursor can cover an offline range's unacknowledged records | **open** |
 | [202](bugs/202-stalls-at-cut-links.md) | A few cut links stalled produces, joins and deliveries for as long as they lasted | fixed |
 | [203](bugs/203-unprintable-exception.md) | A handler's exception whose message threw stopped the whole Java client | fixed |
+| [207](bugs/207-one-refusal-costs-throughput.md) | After a refusal, disks that could not keep up stored up to a fifth less than they could | fixed |
+| [208](bugs/208-writer-with-a-slow-network.md) | A writer with a slow network kept its segments, and their records timed out | fixed |
 | [210](bugs/210-python-callback-exits.md) | A Python callback that called `sys.exit` made `flush` and `close` hang | fixed |
 | [211](bugs/211-poll-interval-adds-the-wait.md) | In Python and Node, a hung member kept its keys for its last poll's whole wait too | fixed |
 | [212](bugs/212-guessed-lag-called-exact.md) | A lag that was a guess was not marked as estimated | fixed |
+| [213](bugs/213-every-disk-very-slow.md) | While every disk takes about half a second for an fsync, the vnodes keep no leader | **open** |
 
 ## Before the numbered list
 

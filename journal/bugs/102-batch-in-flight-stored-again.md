@@ -3,6 +3,8 @@
 **Showed:** first as what remained of [18](18-partial-batches-stored-again.md): a batch in flight when one of its ranges fails is stored in part. But any lost answer will do. With librdkafka 2.0.2, `message.timeout.ms=3000`, `linger.ms=1000`
 and ten freezes of all brokers for about that timeout, 453 records that the application was told were *delivered* were stored twice. Under the same freezes a Kafka 4.4 broker stored 96 such records twice.
 
+**Found by:** a developer or a reviewer of the fixes; which was not recorded.
+
 **Cause:** librdkafka times records out one by one. After the first, it sends the rest of its unacknowledged records under a new epoch and new numbers, whether or not they may be stored. Kafka's Java producer does so after another batch has failed for good.
 
 **Fix:** no answer stops the renumbering, but the listener can recognize it. What is renumbered is always the end of what was sent, at most five batches, and a record keeps its timestamp. So before it stores a batch, the listener

@@ -2,6 +2,8 @@
 
 **Showed:** a record was in flight when its writer died. Its producer sent it to the successor, and it was also the last of an orphaned tail.
 
+**Found by:** a developer or a reviewer of the fixes; which was not recorded.
+
 **Cause:** A copy does not say which of its records were acknowledged. It needs a revival or a restored disk, since no other tail is listed.
 
 **Fix:** `republish` searches the later segments for the tail's producers (`ResentRecordSearch`). An unnamed producer's batch keeps only its last number, but that bounds the number of each of its records. A record is left out only if

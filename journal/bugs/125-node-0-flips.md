@@ -2,6 +2,8 @@
 
 **Showed:** With one broker cut off from the others, librdkafka waited 6.7 s in one run of the check of the clients, and 8.8 s in another, against 2. Some waits began after the heal. Nothing was lost or stored twice.
 
+**Found by:** the tester who ran the outside checks.
+
 **Cause:** Each listener named itself as node 0, or a random seed [if it was cut off](78-gateway-failover.md). A failure makes librdkafka connect to several listeners, whose answers then disagree.
 Its debug log shows that each change of node 0's address drops that connection, and that the reconnect backoff grows, to 8 s.
 The other nodes' addresses change with it, so their connections drop too, and the client asks again. In that log nearly every change is between two healthy listeners, each naming itself, as they did before the fix of bug 78.

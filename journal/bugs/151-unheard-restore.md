@@ -2,6 +2,8 @@
 
 **Showed:** after the backup a producer dealt with one broker only, which did not return after the restore. The producer reported its number 1 as stored, and a successor's resend of it was acknowledged and dropped.
 
+**Found by:** a developer or a reviewer of the fixes; which was not recorded.
+
 **Cause:** only a broker that welcomed the client after the backup [can tell it of the restore](127-restore-and-a-running-name.md).
 
 **Fix:** a producer keeps the last history that it was given, and its last acknowledged number in each later segment (`StoredEvidence`). Each look-up must bear that out, and the vnode checks it before it takes a report.

@@ -2,6 +2,8 @@
 
 **Showed:** on the simulator. A batch is on its way through a slow listener, the next goes through another, and both are acknowledged, in the wrong order. Nothing is lost or stored twice, and idempotent producers are safe.
 
+**Found by:** a reviewer of the fixes of the Kafka listener.
+
 **Cause:** since [125](125-node-0-flips.md) a leader changes when a broker returns or is suspected, while the old connection lives on. Kafka's old leader would refuse the batch, which keeps the order of a producer that does not retry. Any of Keel's listeners takes it.
 
 **Fix:** the listeners fence each other at the writers (`PlainStream`). Such batches now go through a named producer, one for each topic and client id. A listener takes that name in the topic's vnode (`TakeName`), which raises its floor

@@ -2,6 +2,8 @@
 
 **Showed:** a named producer began while the survivor was behind, or no replica survived. After the [recovery](43-lost-vnode.md) its successor sent a stored record again, which was stored again.
 
+**Found by:** a reviewer of the fixes of recovery.
+
 **Cause:** only the vnode knows a name. Batches bear a one-way hash of it and of a random incarnation, so the copies cannot say whose they are, and the name passes for a new one.
 
 **Fix:** a writer stores the name after each named batch's records (`NamedOrigin`). The recovery reads the last 25 hours of the segments that the survivor lacks, and gives each name that it does not know a floor above its last number.

@@ -2,6 +2,8 @@
 
 **Showed:** Python's reader waited 26 s at a pause, and every Python and Node client 8 s or more at a cut. Kafka's Java producer waited up to 13 s.
 
+**Found by:** the reviewer of the clients, for the first list.
+
 **Cause:** Only gRPC's keepalive noticed a pause. A broker that was cut off answered the pings, took seconds to find itself in a minority, and then let its open calls time out.
 
 **Fix:** A broker that has heard no other for a second says so in its gRPC health, and disconnects the Kafka producers that wait for it (`IsolationDetector`). Its Kafka metadata then names another listener; without that, librdkafka dialled it for up to 10 s. While a call waits, Python's and Node's `Watchdog` checks the broker's health. If that fails, the broker races two others for an answer on a new connection. Only a clear loser is left, so a slow link, on which all are slow, cancels nothing. On three real brokers, all six kinds of client then waited 0.9 to 1.2 s at both faults, and both Kafka producers at most 1.4 s over nine cuts.
