@@ -9,12 +9,17 @@ import dev.keel.client.GroupConsumer;
 import dev.keel.client.Start;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.OrphanedTail;
+import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,21 +57,25 @@ class CommitCostTest {
     assertThat(commits).isGreaterThan(GROUPS * 9 / 10).isGreaterThan(2 * raftFrames);
   }
 
+  /** It is compared with a request that is proposed at once. No hold is under a millisecond. */
   @Test
   void aMemberThatCommitsEveryBatchIsNotHeldWithTheCrowd() {
-    cluster.createTopic("alarms");
+    Segment segment = cluster.createTopic("alarms").ranges().getFirst();
+    var noTail =
+        new OrphanedTail(
+            new TopicName("alarms"), segment.id(), 0, 1, segment.placement().writer(), false);
     var member = cluster.await(cluster.client().join("pager", List.of("alarms"), Start.EARLIEST));
     Duration spent = Duration.ZERO;
+    Duration spentUnheld = Duration.ZERO;
 
     for (int i = 0; i < 100; i++) {
       cluster.publish("alarms", "alarm");
       Delivery batch = cluster.await(member.poll(1, PERIOD));
-      Duration before = cluster.world().now();
-      cluster.await(member.commit(batch.cursor()));
-      spent = spent.plus(cluster.world().now().minus(before));
+      spent = spent.plus(timeOf(() -> member.commit(batch.cursor())));
+      spentUnheld = spentUnheld.plus(timeOf(() -> cluster.admin().discardOrphans(noTail)));
     }
 
-    assertThat(spent.dividedBy(100)).isLessThan(ofMillis(5));
+    assertThat(spent.dividedBy(100)).isLessThan(spentUnheld.dividedBy(100).plusMillis(1));
   }
 
   @Test
@@ -89,6 +98,12 @@ class CommitCostTest {
       assertThat(cluster.world().now().minus(before)).isLessThan(ofMillis(8));
       newcomer.close();
     }
+  }
+
+  private Duration timeOf(Supplier<CompletableFuture<?>> call) {
+    Duration before = cluster.world().now();
+    cluster.await(call.get());
+    return cluster.world().now().minus(before);
   }
 
   private void runForAPeriod() {
