@@ -82,14 +82,17 @@ class FreshMinorityTest {
     cluster.runFor(Member.SESSION_TIMEOUT.minusMillis(100));
 
     cutOffTheCoordinatorAndAnotherReplica(cluster);
-    cluster.runFor(Duration.ofSeconds(5));
+    cluster.runFor(Duration.ofSeconds(1));
 
-    // Either of the two may have been handed the lead, before it knew that it was cut off too.
+    assertThat(cluster.await(probe.send(coordinator, new DescribeGroup(GROUP))).members())
+        .hasSize(1);
+
+    // The other may now be handed the lead, and cannot answer until it has revoked the permits.
+    cluster.runFor(Duration.ofSeconds(4));
     var answers =
         cluster.brokers().stream().map(each -> probe.send(each, new DescribeGroup(GROUP))).toList();
     cluster.runUntil(() -> answers.stream().allMatch(CompletableFuture::isDone));
     assertThat(answers.stream().filter(answer -> !answer.isCompletedExceptionally()))
-        .isNotEmpty()
         .allSatisfy(answer -> assertThat(answer.join().members()).hasSize(1));
   }
 
