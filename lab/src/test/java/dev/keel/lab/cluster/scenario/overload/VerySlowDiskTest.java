@@ -6,6 +6,7 @@ import dev.keel.client.Producer;
 import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.Incompressible;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.result.Failure;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -38,9 +39,16 @@ class VerySlowDiskTest {
     cluster.createTopic("departures");
     cluster.publish("departures", "a1");
     assertThat(cluster.world().now().minus(before)).isLessThan(Duration.ofSeconds(2));
-    assertThat(cluster.readValues(TOPIC, Start.EARLIEST).stream().map(values::indexOf))
+    List<Integer> stored =
+        cluster.readValues(TOPIC, Start.EARLIEST).stream().map(values::indexOf).toList();
+    assertThat(stored)
         .isSorted()
         .doesNotHaveDuplicates()
         .containsAll(IntStream.range(0, acknowledged).boxed().toList());
+    for (int i = acknowledged; i < sends.size(); i++) {
+      Failure failure = cluster.awaitFailure(sends.get(i));
+      assertThat(failure.isTransient()).isTrue();
+      assertThat(failure.isRefusal() && stored.contains(i)).as("refused, but stored").isFalse();
+    }
   }
 }
