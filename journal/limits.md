@@ -40,8 +40,9 @@ A row that is **not settled** has no verdict yet, and so no bug's number or mark
 | 28 | No reserve on a compressing file system | fixed | 100: `RealDiskTest.occupiedSpaceCannotBeCompressed` |
 | 28 | No space at the fsync; a neighbour drains the reserve | no bug | After a failed fsync the file's contents are unknown, so only a stop is safe (`FailedWriteTest`). With no byte left writes wait, and go on with room (`FullDiskTest`, `CrashTest`) |
 | 29 | The heap grows for ever with sealed segments | fixed | 145: `HistoryBudgetTest`. Producers are refused first. The storage engine's own 5 MiB a year, and its quiet copies, were not examined |
-| 30 | Overload: 1,000 simulated brokers ran out of memory; a very slow disk recovers late | **not settled** | A queue is bounded in bytes, so it drains in bytes over the disk's speed, and the targets exclude overload (`VerySlowDiskTest`, 0.5 MB/s). The memory was one simulator heap for all 1,000; that run was not repeated. In that test a fifth of the sends fail, and their error was not checked |
-| 31 | At 400 brokers a zone's loss settles in 14 s, and the stampede stalls for 3.7 s | **not settled** | Not run again |
+| 30 | Overload: 1,000 simulated brokers ran out of memory; a very slow disk recovers late | no bug | A queue is bounded in bytes, so it drains in bytes over the disk's speed, and the targets exclude overload. In `VerySlowDiskTest` the sends that fail get `OVERLOADED`, as O9 promises, and none that is refused is stored. The memory was one simulator's heap for all 1,000 brokers, with their clients and disks; that run was not repeated. Disks too slow to keep a leader are 213 |
+| 31 | At 400 brokers a zone's loss settles in 14 s | no bug | A zone is not T1's one broker, and T4 gives 15 s. The 14 s, with a stall of 21.5 s, were on saturated machines, which the targets exclude. On 400 simulated brokers [the longest wait is 2.7 s](results/scale/gate-400-zone-loss-after.csv). Real ones have not been run since the fix of 83, which costs CPU |
+| 31 | The stampede stalls for 3.7 s | **not settled** | B12 holds: 9 to 12 extra requests for each group, and all are served again in seconds. T1's 2 s have never been met at the full counts, [on 32 cores or on 8](the-three-stories.md). The kill saturated each of those machines, so one machine cannot show whether brokers with CPU to spare would meet them |
 | 32 | Python, Node and librdkafka wait 5 to 8 s at a pause or cut | open | Fixed for Python and Node (78), and for Kafka at a cut (125). 78 is open for a frozen listener. The other two waits are no bug. T1 was promised only without a late answer in the last 4 s, and a peer that has just answered after some delay cannot be told from a dead one within that delay; after 0.4 s the 2 s still hold (`SlowWriterTest`). A reader waits 5 s only if its own path fails, or two brokers at once, and neither is T1's case (`WatcherTest`) |
 | 33 | A broker that is slow on the network but never silent keeps its work | fixed | 208: `SlowWriterTest`. With round trips of up to 0.6 s it still keeps it, and every record is acknowledged, within 2.1 s |
 | 34 | A side that has just become a bare majority of 200 refuses for 9 to 12 s more | no bug | P3's 1 s was promised among a dozen brokers. This is the end of worse trouble, for which T4 allows 15 s, and a refusal is no wrong answer (`MinorityDetectorTest.aBareMajorityOfALargeClusterIsNotLeftInAMinorityByABadSample`) |
@@ -64,8 +65,8 @@ The ids are those of [the list of promises](../checks/promises.md).
 | W5 | Frozen replicas after a revival | open | As row 8: 148, if all three wake with both clocks where they stopped |
 | W6 | False expiry, and wrong clocks | fixed | As rows 13 and 14: 149 and 150 |
 | W7 | A record can be delivered twice | no bug | The brief demands redelivery of all that follows the committed cursor. Only one member's commit covers a record (`CommitCoverageTest`) |
-| W8 | Settling within seconds is only a target, for one broker | **not settled** | As rows 31 and 32 |
-| W9 | A lost broker's return disturbs members; other clients wait 5 to 8 s | open | As row 32. The late leaderships were not examined |
+| W8 | Settling within seconds is only a target, for one broker | fixed in part | The storm during a cut is 191. A zone's loss is row 31, whose stampede is not settled. The rest is row 32 |
+| W9 | A lost broker's return disturbs members; other clients wait 5 to 8 s | open | As row 32. The late leaderships are no bug: see "A return is over in 5 s" |
 | W10 | A false orphaned tail after a lost broker returns | fixed | 21: `OrphanedTailTest.norIfAPeerIsLostBeforeTheAudit` |
 | W11 | A tenth of the brief's rate was run; the flood test does not pass | no bug | Both are speed. In `flood --secure` no broker stopped and no call failed; it misses only its target for p99 |
 | W12 | A cursor from the future | open | 104 is fixed. 200 is open, for the unacknowledged tail of an offline range |
@@ -80,10 +81,10 @@ The ids are those of [the list of promises](../checks/promises.md).
 | 2 s, even after a late answer | no bug | Row 32 |
 | 15 s with no operator | fixed | W10 |
 | 2 s for every client | open | 78 |
-| The targets hold at any size | **not settled** | Row 31 |
+| The targets hold at any size | **not settled** | On 400 simulated brokers they do: [a pause of four](results/scale/gate-400-pause-after.csv) stalls for 1.3 s, and their return for 0.3 s. That has a tenth of the brief's topics and groups, and no collector, compiler or kernel. For the full counts, row 31 |
 | A slow member holds up no keys | no bug | Only those that it must release wait, since two members may not hold a key (14) |
 | A round trip that jumps to 400 ms causes a failover | no bug | Until the answer comes, that is what a dead peer looks like. A failover gives no wrong answer |
-| A return is over in 5 s | **not settled** | W9 |
+| A return is over in 5 s | no bug | T2 promises that every call is served within 5 s, and not that leaderships have stopped moving. A lost broker's late ones hold no delivery or commit up for a second (`ReturnOfALostBrokerTest`) |
 | Whatever the clocks do | fixed | Row 14. If most clocks are wrong, nothing can tell the time |
 | No cursor is falsely expired | fixed | 150 |
 | One damaged disk is survived | fixed | Row 1 |

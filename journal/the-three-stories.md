@@ -3,6 +3,22 @@
 `bin/keel-lab bench workloads/FILE.json --seed N`, at the files' own counts and rates, with default settings. Brokers and generators shared one
 virtual machine of 32 cores, over loopback, with a flush of 0.3 to 0.6 ms. *Stolen* is the CPU time that its host withheld during the run.
 
+## On eight cores
+
+After the fixes of bugs 83, 190 and 191, at the full counts and a small share of the rates. Brokers and generators shared eight cores of 32 AMD EPYC, and builds and simulations ran on those too, most of all in each story's first run.
+**All five runs were correct, and none met the target.** They show the answers, and say little of speed. [The raw results](results/README.md#scale) have every second.
+
+| Story | Rate | `stall_max_ms` | `steady_p99_ms` | `extra_requests` | |
+|---|---|---|---|---|---|
+| stampede | 5% | 11,294 | 575 | 175,167 | 15,048 groups moved |
+| stampede | 2% | 5,915 | 185 | 162,834 | 17,883 groups moved; at the return the longest wait was 0.9 s |
+| paused leader | 5% | 5,171 | 1,275 | 8,340; 10,838; 7,206 | 356 groups each time |
+| paused leader | 5% | 1,513 | 331 | 8,385; 7,437; 7,136 | the same |
+| split storm | 2% | 16,602 | 4,496 | | 167 of 167 splits; the long waits were in its first 15 scored seconds |
+
+**`chaos` with 30 brokers failed at its usual rate**, before any fault: its groups had not caught up after 180 s. The median produce took 0.1 to 3 s, so the cores were most likely too few. No earlier build was run beside it.
+At a fifth of the rate it kept every promise, over 166,505 calls and six faults, among them an even partition and a kill of all 30.
+
 ## After the third tuning
 
 On Intel Xeon, at 8faa825, but for the split storm and seed 6 of `tidewater-one-machine`, at fa6e65b. Tests ran beside the first half of that file's seed 4. The host withheld little.

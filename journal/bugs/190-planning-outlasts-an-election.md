@@ -10,6 +10,6 @@ It runs on the control loop every 200 ms, and followers elect another leader aft
 **Fix:** a round begins no search once it has weighed 20,000 choices, and leaves the rest to later rounds. Whether a zone has room is asked once for the zone, and is not counted, so that hopeless searches cannot use up every round.
 At 4,096 vnodes the median round now takes 13 to 76 ms, in [ten cases](../results/scale/planning.txt). The longest of all took 394 ms, on cores that other work had saturated.
 
-**Test:** `PlanningAtScaleTest` counts a round's work, and shows that repairs and balancing still finish. No 400 real brokers were run.
+**Test:** `PlanningAtScaleTest` counts a round's work, and shows that repairs and balancing still finish. No 400 real brokers were run. On 15 with 1,600 vnodes, [no turn took 0.25 s](../results/scale/many-vnodes.txt) after a zone was killed.
 
 **Cost:** a large change is planned over more rounds: some hundreds for a doubling at 4,096 vnodes, and a dozen at 400.

@@ -14,7 +14,8 @@ The real run now draws 120,000 to 290,000 for each cut. The simulated one draws 
 **Two other things in that run were no hang.**
 
 - *A commit that never ended* was the scoring's mistake. The schedule had crashed or frozen its member while the commit waited for the heal. Such a commit is now timed until then (`MeasurementWindowsTest`), and the run has none left.
-- *Ten seconds to settle* are a session's timeout. A minority expels nobody, and its time does not count against members. So the keys of one that crashed during the cut move 10 to 13 s after the heal. With no such member, the simulated run settles in about a second.
+- *Ten seconds to settle* are a session's timeout. A minority expels nobody, and its time does not count against members. So the keys of one that crashed during the cut move 10 to 13 s after the heal. With no churn, every wait ended within 1.2 s of the heal on the simulator, and within 5 s on saturated real brokers.
+  With churn, a few waits there ran on into the next cut, and one lasted 50 s. That fits a group that loses a second member, but was not traced.
 
 **Test:** `RetriesDuringACutTest`.
 

@@ -17,7 +17,7 @@ So a larger roster is laid out as a square, by zone. A broker asks one broker of
 - A relay does not wait for the slowest fifth of its row. If that falls short, a second attempt waits for all, so a bare majority serves.
 - A paused broker holds up one row, and half of the rows are to spare.
 
-**Test:** `FreshMinorityTest`, for produces, commits and expiries, with 5, 11 and 40 brokers. `QuorumOfRowsTest`: 15 of 31 refuse, 16 serve, and no other broker's pause delays a record.
+**Test:** `FreshMinorityTest`, for produces, commits and expiries, with 5, 11 and 40 brokers. `QuorumOfRowsTest`: 15 of 31 refuse, 16 serve, and no other broker's pause delays a record. The outside check found no breach [on 13 real brokers](../results/scale/outside-13-brokers.txt), whose minorities answered 389 writes.
 
 **Cost:** with four to nine brokers, one or two more round trips for each produce and commit, and an echo to every other broker for each round of them. It and the fix of 116 add about 4 ms to the [median latency](../../docs/performance.md#what-the-fixes-cost).
 A broker that reaches half of the others only through a third refuses. Two new requests.
@@ -33,3 +33,4 @@ A broker that reaches half of the others only through a third refuses. Two new r
 | Longest wait at a zone's loss | 3.1 s | 2.7 s |
 
 The runs on 400 real brokers in [the page on scale](../../docs/scale.md) came before this, and their machines of four cores had less than that to spare. A longer pause would trade latency for CPU.
+A lone request in an idle cluster costs two messages for each broker, so a false suspicion now costs more in a large cluster than in a small one: in `TenfoldClusterTest`, 2,800 frames at 400 brokers where it was 900, against 1,450 at 40. That is just within the test's limit of twice as many.

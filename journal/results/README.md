@@ -55,7 +55,9 @@ These ran on eight cores of a virtual machine of 32 AMD EPYC cores, with other w
 | `planning.txt` | The CPU time of `ReplicaPlanner.plan` on `PlannerFixture`, with every move made in its second round. Before, only the first four rounds were timed |
 | `many-vnodes.txt` | Real brokers with many vnodes each: idle, and then under a small `bench` with a kill from outside |
 | `cut-of-two-simulated.txt` | Each second of `RetriesDuringACutTest`'s cut, with 400 topics |
-| `eight-cores.jsonl` | Every `bench` run, in order. The first cut has 4,000 events a second and one fault, whose two brokers shared no vnode |
+| `eight-cores.jsonl` | Every `bench` run, in order. The first cut has 4,000 events a second and one fault, whose two brokers shared no vnode. The last has one fault and no churn |
+| `chaos-30-brokers.jsonl` | `chaos --brokers 30`, with the first compiler only: as it is, which [failed](../the-three-stories.md#on-eight-cores), and with `RoundTraffic.BURST_GAP` changed for a fifth of the rate |
+| `outside-13-brokers.txt` | `outside --brokers 13 --seconds 60 --pace 0.5 --faults minority,bridge` at 2c4e017b |
 
 In the files that have no `offered` column, "overload" is what is now `COSTLY_PACKETS`.
 `scale/simulated-400-*.csv` are runs of `keel-lab scale --topics 10 --rate 37.5`, [before and after](../failure-detector.md) the new failure detector. `scale/simulated-1000-*.csv` have `--brokers 1000 --topics 5 --rate 75`, at 9df3b8a7.
