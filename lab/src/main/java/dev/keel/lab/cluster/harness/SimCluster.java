@@ -54,6 +54,7 @@ public final class SimCluster {
   private final int founders;
   private final int zones;
   private int clients;
+  private boolean acceptsPossibleGaps;
 
   /** Three brokers, whose storage is so small that every story rolls journals and sorts files. */
   public SimCluster(long seed) {
@@ -340,14 +341,17 @@ public final class SimCluster {
     }
   }
 
-  /** Reads all that is there, from a start, and past any possible gap. */
+  /** From now on {@link #read} skips them. Until an operator gives something up, none is true. */
+  public void acceptPossibleGaps() {
+    acceptsPossibleGaps = true;
+  }
+
+  /** Reads all that is there, from a start. */
   public Page read(String topic, Start start) {
     try (Reader reader = await(operator.read(topic, start))) {
       List<ReadRecord> records = new ArrayList<>();
       while (true) {
-        Page page =
-            pastPossibleGaps(
-                () -> reader.poll(Integer.MAX_VALUE, Duration.ofSeconds(2)), reader::skipExpired);
+        Page page = nextPage(reader);
         if (page.records().isEmpty()) {
           return new Page(records, page.cursor());
         }
@@ -356,17 +360,15 @@ public final class SimCluster {
     }
   }
 
-  /** Polls as an application does that accepts what a revival or a recovery has given up. */
-  public <T> T pastPossibleGaps(
-      Supplier<CompletableFuture<T>> poll, Supplier<CompletableFuture<?>> skip) {
+  private Page nextPage(Reader reader) {
     while (true) {
       try {
-        return await(poll.get());
+        return await(reader.poll(Integer.MAX_VALUE, Duration.ofSeconds(2)));
       } catch (KeelException e) {
-        if (e.code() != ErrorCode.POSSIBLE_GAP) {
+        if (e.code() != ErrorCode.POSSIBLE_GAP || !acceptsPossibleGaps) {
           throw e;
         }
-        await(skip.get());
+        await(reader.skipExpired());
       }
     }
   }

@@ -117,6 +117,7 @@ final class MajorityLoss {
     lose(brokers, cluster.withDisk(replicas.getLast()), victim);
     if (!leaderless.isEmpty()) {
       new RaftRecovery(cluster, runLog).recover(leaderless, brokers);
+      cluster.acceptPossibleGaps();
       mayHaveGivenUpAnEnd = leaderless.contains(map.ring().ownerOf(TOPIC));
     }
     cluster.awaitStatus(status -> lost.stream().noneMatch(status.view().map()::isServing));
@@ -178,6 +179,7 @@ final class MajorityLoss {
 
   /** Its writer may have sealed the range by itself since it was listed. */
   private void revive(String topic) {
+    cluster.acceptPossibleGaps();
     try {
       cluster.await(admin.reviveTopic(topic));
     } catch (KeelException e) {

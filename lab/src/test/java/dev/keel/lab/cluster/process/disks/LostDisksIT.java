@@ -126,7 +126,10 @@ class LostDisksIT {
     assertThat(told.stderr()).contains("may be missing", "--skip-expired");
     assertThat(operator.run("consume arrivals --max 3 --skip-expired").lines())
         .containsExactly("a\ta1", "a\ta2", "a\ta3");
-    assertThat(operator.run("consume arrivals --group billing --max 2 --skip-expired").lines())
-        .containsExactly("a\ta2", "a\ta3");
+    CommandResult member = operator.attempt("consume arrivals --group billing --max 2");
+    assertThat(member.stdout().lines()).containsExactly("a\ta2");
+    assertThat(member.stderr()).contains("may be missing");
+    assertThat(operator.run("consume arrivals --group billing --max 1 --skip-expired").lines())
+        .containsExactly("a\ta3");
   }
 }

@@ -114,6 +114,7 @@ public final class DoomedVnode {
   }
 
   VnodeRecoveries recoveries() {
+    cluster.acceptPossibleGaps();
     return cluster.admin().vnodeRecoveries();
   }
 

@@ -7,6 +7,9 @@ import dev.keel.client.ReadRecord;
 import dev.keel.client.RecordId;
 import dev.keel.client.Start;
 import dev.keel.common.Bytes;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
@@ -150,8 +153,15 @@ class RecoveryUnderLoadTest {
                     delivery.records().forEach(record -> received.putIfAbsent(record.id(), record));
                     return consumer.commit(delivery.cursor());
                   })
-              .exceptionallyCompose(failure -> consumer.skipExpired())
+              .exceptionallyCompose(this::skipIfPossibleGap)
               .whenComplete((done, failure) -> poll());
+    }
+
+    /** No record is lost here, so a member that is told of a certain gap stays before it. */
+    private CompletableFuture<Done> skipIfPossibleGap(Throwable failure) {
+      return failure.getCause() instanceof KeelException e && e.code() == ErrorCode.POSSIBLE_GAP
+          ? consumer.skipExpired()
+          : CompletableFuture.failedFuture(failure);
     }
   }
 }

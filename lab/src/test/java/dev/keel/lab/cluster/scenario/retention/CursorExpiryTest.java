@@ -89,6 +89,7 @@ class CursorExpiryTest {
     assertThat(refusalOf(large, topic, cursor)).isEqualTo(ErrorCode.POSSIBLE_GAP);
     Cursor unread = new DecodedCursor(Map.of(large.describe(topic).id(), StepFunction.ZERO), null);
     assertThat(refusalOf(large, topic, unread)).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    large.acceptPossibleGaps();
     assertThat(large.readValues(topic, Start.from(cursor))).isEmpty();
   }
 

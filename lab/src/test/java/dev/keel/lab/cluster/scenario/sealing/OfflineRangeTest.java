@@ -182,7 +182,11 @@ class OfflineRangeTest {
     long lastKept = before.records().getFirst().timestampMillis();
     assertThat(revival.ranges()).containsExactly(new Revival.Kept(segment.keys(), 1, lastKept));
     assertThat(cluster.describe(topic).offline()).isEmpty();
-    assertThat(cluster.readValues(topic, new Start.From(before.cursor()))).containsExactly("a4");
+    Reader saved = cluster.await(cluster.client().read(topic, Start.from(before.cursor())));
+    assertThat(cluster.awaitFailure(saved.poll(10, A_WHILE)).code())
+        .isEqualTo(ErrorCode.POSSIBLE_GAP);
+    cluster.await(saved.skipExpired());
+    assertThat(valuesOf(cluster.await(saved.poll(10, A_WHILE)).records())).containsExactly("a4");
     assertThat(cluster.awaitFailure(member.poll(10, A_WHILE)).code())
         .isEqualTo(ErrorCode.POSSIBLE_GAP);
     cluster.await(member.skipExpired());
@@ -246,6 +250,7 @@ class OfflineRangeTest {
         cluster.client().producer(fromTheStart.named("berth-7", 1)).send(topic, "a", "lost");
 
     cluster.runUntil(resent::isDone);
+    cluster.acceptPossibleGaps();
     assertThat(cluster.readValues(topic, Start.EARLIEST).contains("lost"))
         .as("whether it is stored, as against acknowledged")
         .isEqualTo(!resent.isCompletedExceptionally());
@@ -262,6 +267,7 @@ class OfflineRangeTest {
     cluster.awaitStatus(
         status -> status.view().map().lost().isEmpty() && status.underReplicated() == 0);
 
+    cluster.acceptPossibleGaps();
     assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a1", "a4");
     for (SimBroker returned : doomed) {
       assertThat(cluster.await(new RawClient(cluster).read(returned, segment, 1)).next())
@@ -396,6 +402,7 @@ class OfflineRangeTest {
     assertThat(cluster.await(admin.reviveTopic(topic)).ranges())
         .contains(new Revival.Kept(segment.keys(), 0, 0));
     cluster.publish(topic, "a2");
+    cluster.acceptPossibleGaps();
     assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a2");
   }
 

@@ -250,6 +250,7 @@ class RootRecoveryOfLateOrdersTest {
         recoveries.carryOut(
             cluster.await(recoveries.plan(story.before.ring().vnodes().getFirst().id()))));
     reviveWhatIsOffline();
+    cluster.acceptPossibleGaps();
     for (String topic : topics) {
       cluster.publish(topic, "a2");
       assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a1", "a2");
