@@ -33,4 +33,4 @@ A broker that reaches half of the others only through a third refuses. Two new r
 | Longest wait at a zone's loss | 3.1 s | 2.7 s |
 
 The runs on 400 real brokers in [the page on scale](../../docs/scale.md) came before this, and their machines of four cores had less than that to spare. A longer pause would trade latency for CPU.
-A lone request in an idle cluster costs two messages for each broker, so a false suspicion now costs more in a large cluster than in a small one: in `TenfoldClusterTest`, 2,800 frames at 400 brokers where it was 900, against 1,450 at 40. That is just within the test's limit of twice as many.
+A lone request in an idle cluster costs two messages for each broker, so a false suspicion now costs more in a large cluster than in a small one. `TenfoldClusterTest` counts 2,800 frames at 400 brokers, just within its limit of twice the 1,450 at 40. About 900 of them are rounds for members that ask for their assignments again.
