@@ -31,6 +31,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Readers run through random faults, a vnode's recovery and a revival. None may pass a record, lost
  * or brought back, without being told. {@code -Dkeel.recoveries=N} runs more seeds.
  */
+@SuppressWarnings("NullAway.Init") // The fields are made from the seed.
 class RandomRecoveryTest {
   private static final List<String> KEYS = List.of("a", "b", "c", "d");
 
