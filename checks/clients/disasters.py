@@ -70,20 +70,27 @@ class Disasters:
     def lose_for_good(self, pair, seconds, recover):
         """The operator recovers the vnodes and revives the topics. Then two empty brokers take the places."""
         cluster = self.cluster
+        names = {f"b{broker}" for broker in pair}
+        vnodes = cluster.http(0, "GET", "/v1/cluster")["vnodes"]
+        of_topics = any(vnode["topics"] and names <= set(vnode["replicas"]) for vnode in vnodes)
         with self.disturbing():
             began = time.monotonic()
             for broker in pair:
                 cluster.kill(broker)
                 shutil.rmtree(cluster.data(broker))
             self.facts.forfeits.append((began - UNCOPIED, time.monotonic() + 0.5))
+            self.facts.losses.append(self.facts.forfeits[-1])
             survivor = next(broker for broker in range(cluster.size) if broker not in pair)
             if cluster.http(survivor, "POST", f"/v1/topics/{TOPIC}/revive", {"acceptLoss": True}).get("revived"):
                 self.complaints.append("A topic was revived before its replicas were lost.")
             time.sleep(LOST_AFTER + 3)
             if recover:
+                for topic in self.topics if of_topics else ():
+                    self.facts.remedied.setdefault(topic, time.monotonic())
                 self.insist("cluster", "recover", "vnodes", "--accept-loss")
             for topic in self.topics:
                 if cluster.http(survivor, "GET", f"/v1/topics/{topic}").get("offline") or (topic == TOPIC and not recover):
+                    self.facts.remedied.setdefault(topic, time.monotonic())
                     self.insist("topic", "revive", topic, "--accept-loss")
             self.facts.setbacks.append((began, time.monotonic()))
             time.sleep(seconds)
