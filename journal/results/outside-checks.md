@@ -114,3 +114,14 @@ By a fourth reader, two or three runs at a time on twelve busy cores, with the s
 | 1ba2d6ed | `outside --seconds 200 --brokers 3 --faults …`; load 110, 87 | 340011 | 23: kill 3; 2 each of full, kill_many; clone, congested, double, failing_disk, flip, flip_live, lossy, minority, namesake, old_disk, pause, relay, scatter, stutter, truncate, unlink | 64,064 calls, 89,037 records | None |
 | 1ba2d6ed | `clients --random 20`; load 70, 126 | 340012 | 20 of kill, pause, cut, isolate, two, blips, reset and member | 227,603 records, 20,825 commits | None; no `--target` was given. At one broker's fault Kafka's producer waited up to 10.8 s, librdkafka 4.2, and the others 3.6 |
 | 1ba2d6ed | `outside --seconds 180 --brokers 7 --faults …`; load 85, 118 | 340013 | 16: kill 4; bridge, flap, full, kill_all, kill_many, lose, old_ambush, one_way, remove_dead, replace, tangle, wipe | 61,277 calls, 89,644 records | None |
+
+## At 130dd45c
+
+With clients that know `POSSIBLE_GAP`, and the rules for it. Each was run once.
+
+| Commit | Tool and options | Seed | Faults | Counts | Breaches |
+|---|---|---|---|---|---|
+| 130dd45c | `clients --brokers 5 --vnodes 2`; load 44, 98 | 350001 | 2: outage, two_disks | 141,819 records stored, 15 possible gaps told | None |
+| 130dd45c | `clients --brokers 5`; load 100, 122 | 350002 | 4: 2 each of restore, lost_vnode | 250,331 records stored, 12 possible gaps told | None |
+| 130dd45c | `outside --seconds 40 --brokers 3 --faults kill,wipe --plant`; load 60, 202 | 350003 | 5 | 16,965 calls, 22,540 records | None. All 48 planted breaches were caught |
+| 130dd45c | `clients --turns 4`; load 58, 152 | 350004 | 12: leave, kill_member and freeze_member, of each group | 288,682 records, 7,309 commits | None; no `--target` was given. **Not traced:** silent members' keys were served again after up to 14.3 s, where the target is 12 |
