@@ -53,16 +53,14 @@ public final class QuorumGate implements QuorumCheck {
     private void ask(List<Broker> row) {
       List<DiskId> disks = row.stream().map(Broker::disk).toList();
       if (quorum.isAskedDirectly()) {
-        peers.call(
-            disks.getFirst(),
-            new Request.Echo(),
-            result -> note(row, result instanceof Result.Ok ? disks : List.of()));
+        askDirectly(row.getFirst());
         return;
       }
       var request =
           new EchoRow(disks, row.size() - (last ? 0 : row.size() / BROKERS_PER_STRAGGLER));
       Callback<EchoRow.Reached> done =
-          Callback.of(reached -> note(row, reached.disks()), failure -> note(row, List.of()));
+          Callback.of(
+              reached -> noteRelayed(row, reached.disks()), failure -> note(row, List.of()));
       DiskId relay = relayAmong(disks);
       if (relay == null) {
         note(row, List.of());
@@ -70,6 +68,31 @@ public final class QuorumGate implements QuorumCheck {
         rowEchoes.ask(request, done);
       } else {
         peers.call(relay, request, done);
+      }
+    }
+
+    private void askDirectly(Broker broker) {
+      peers.call(
+          broker.disk(),
+          new Request.Echo(),
+          result ->
+              note(
+                  List.of(broker),
+                  result instanceof Result.Ok ? List.of(broker.disk()) : List.of()));
+    }
+
+    /** A relay may be cut off from a broker that this one can reach, and may need. */
+    private void noteRelayed(List<Broker> row, List<DiskId> reached) {
+      boolean relayedHere = row.stream().anyMatch(broker -> broker.disk().equals(self));
+      List<Broker> doubtful =
+          row.stream()
+              .filter(broker -> last && !relayedHere && !reached.contains(broker.disk()))
+              .filter(
+                  broker -> quorum.alive().contains(broker.disk()) && !peers.isDown(broker.disk()))
+              .toList();
+      note(row.stream().filter(broker -> !doubtful.contains(broker)).toList(), reached);
+      if (!over) {
+        doubtful.forEach(this::askDirectly);
       }
     }
 

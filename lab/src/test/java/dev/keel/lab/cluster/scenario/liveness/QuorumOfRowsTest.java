@@ -52,6 +52,19 @@ class QuorumOfRowsTest {
   }
 
   @Test
+  void soDoTheyThoughLinksWithinTheirRowsAreCut() {
+    cluster.publish("arrivals", "a1");
+    others.subList(13, others.size()).forEach(Machine::kill);
+    cluster.runFor(Duration.ofSeconds(2));
+    for (int i = 1; i < 13; i++) {
+      cluster.world().partition(List.of(others.get(i)), others.subList(i - 1, i));
+    }
+    cluster.runFor(Duration.ofSeconds(2));
+
+    cluster.await(probe.produce(segment, 0, 1, "a2"));
+  }
+
+  @Test
   void noOtherBrokersPauseHoldsARecordUp() {
     cluster.publish("arrivals", "a1");
     long sequence = 0;
