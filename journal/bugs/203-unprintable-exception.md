@@ -6,7 +6,7 @@
 
 **Cause:** the exception was logged on the client's loop, where a throw counts as a bug of Keel's.
 
-**Fix:** `KeyedDispatcher` first tries to print it, and otherwise uses its class's name.
+**Fix:** `KeyedDispatcher` uses its class's name if it cannot be printed. See also [216](216-more-unprintable-exceptions.md).
 
 **Test:** `SubscriptionTest.anExceptionThatCannotBePrintedIsAFailureLikeAnyOther`.
 

@@ -1,5 +1,7 @@
 package dev.keel.client.internal.subscribe;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.client.Producer;
 import dev.keel.client.ReadRecord;
 import dev.keel.client.Receipt;
@@ -17,7 +19,7 @@ public record DeadLetterSender(
   private static final int MAX_ERROR_CHARS = 500;
 
   CompletableFuture<Receipt> send(ReadRecord record, Throwable thrown) {
-    String error = thrown.toString();
+    String error = describe(thrown);
     Map<String, String> headers = new LinkedHashMap<>(record.headers());
     headers.put("keel-topic", record.topic());
     headers.put("keel-id", record.id().toString());
@@ -30,6 +32,15 @@ public record DeadLetterSender(
                 failure instanceof KeelException keel && keel.code() == ErrorCode.TOO_LARGE
                     ? send(record, record.headers())
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Its text is the application's code, which may throw or give none. */
+  private static String describe(Throwable thrown) {
+    try {
+      return requireNonNull(thrown.toString());
+    } catch (RuntimeException | Error unprintable) {
+      return thrown.getClass().getName();
+    }
   }
 
   private CompletableFuture<Receipt> send(ReadRecord record, Map<String, String> headers) {

@@ -3,8 +3,6 @@ package dev.keel.client.internal.subscribe;
 import dev.keel.client.ReadRecord;
 import dev.keel.client.Subscriber;
 import dev.keel.common.Bytes;
-import java.io.PrintWriter;
-import java.io.Writer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -140,19 +138,9 @@ final class KeyedDispatcher {
         },
         thrown -> {
           idleHandlers++;
-          failed(queue, printable(thrown));
+          failed(queue, thrown);
           dispatch();
         });
-  }
-
-  /** An exception's message is the application's code, and a throw here would stop the client. */
-  private static Throwable printable(Throwable thrown) {
-    try {
-      thrown.printStackTrace(new PrintWriter(Writer.nullWriter()));
-      return thrown;
-    } catch (RuntimeException | StackOverflowError unprintable) {
-      return new IllegalStateException("A " + thrown.getClass().getName() + " cannot be printed.");
-    }
   }
 
   private void failed(KeyQueue queue, Throwable thrown) {
@@ -160,12 +148,7 @@ final class KeyedDispatcher {
     ReadRecord record = task.record();
     queue.failures++;
     if (Long.bitCount(queue.failures) == 1) {
-      LOG.warn(
-          "Attempt {} at record {} of {} failed.",
-          queue.failures,
-          record.id(),
-          record.topic(),
-          thrown);
+      logFailure(queue.failures, record, thrown);
     }
     if (deadLetters != null && queue.failures <= deadLetters.policy().attempts()) {
       owner.progressed();
@@ -184,6 +167,16 @@ final class KeyedDispatcher {
               "The dead-letter topic did not take record {}: {}", record.id(), unsent.toString());
           retryLater(queue);
         });
+  }
+
+  /** An exception's message is the application's code, and a throw here would stop the client. */
+  private static void logFailure(long attempt, ReadRecord record, Throwable thrown) {
+    String failed = "Attempt {} at record {} of {} failed";
+    try {
+      LOG.warn(failed + ".", attempt, record.id(), record.topic(), thrown);
+    } catch (RuntimeException | Error unprintable) {
+      LOG.warn(failed + " with a {}.", attempt, record.id(), record.topic(), thrown.getClass());
+    }
   }
 
   private void retryLater(KeyQueue queue) {

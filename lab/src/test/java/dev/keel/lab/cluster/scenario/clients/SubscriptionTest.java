@@ -66,15 +66,21 @@ class SubscriptionTest {
     assertThat(uncommitted()).isEmpty();
   }
 
-  @Test
-  void anExceptionThatCannotBePrintedIsAFailureLikeAnyOther() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anExceptionThatCannotBePrintedIsAFailureLikeAnyOther(boolean ownToString) {
     cluster.createTopic("dead");
     cluster.publish("arrivals", "a1");
     var unprintable =
         new IllegalStateException() {
           @Override
           public String getMessage() {
-            throw new NullPointerException();
+            throw new ExceptionInInitializerError();
+          }
+
+          @Override
+          public String toString() {
+            return ownToString ? "no tariff" : super.toString();
           }
         };
 
