@@ -7,7 +7,7 @@
 **Cause:** a reader has a stream for each range, and a broker sends a whole batch on each, however small its window. Nothing counted what had arrived, and a gateway's readers are in the broker's heap.
 
 **Fix:** `ReadAhead` allows a reader 32 MiB, and all of a client's readers 128 MiB. A batch that finds no room is dropped, and its stream is paused. Paused streams take turns as the reader polls.
-A poll that has no record may always take one batch, so readers that hold the room stop nobody. Past 256 MiB, a reader keeps no rest of a batch either.
+A poll may always take one batch, so readers that hold the room stop nobody. That did not hold at first ([215](215-paused-streams-starve.md)).
 
 **Test:** `ReadAheadTest`. With limits of a few KiB, so that streams were paused all the time, 100 simulated runs from seed 4,000,100 passed.
 

@@ -92,6 +92,7 @@ public final class PollDispatcher {
   private boolean lingerOver;
   private boolean onceCaughtUp;
   private boolean interrupted;
+  private boolean resumesAtPoll;
   private boolean closed;
 
   public PollDispatcher(ClientSession session, RecordStreams streams, Owner owner) {
@@ -99,7 +100,11 @@ public final class PollDispatcher {
     this.loop = session.loop();
     this.streams = streams;
     this.owner = owner;
-    this.readAhead = new ReadAhead(streams, () -> isPolled() && fetchBuffer.records() == 0);
+    this.readAhead =
+        new ReadAhead(
+            streams.readAhead(),
+            () -> isPolled() && fetchBuffer.records() == 0,
+            this::dropReadAhead);
     this.pollCheck =
         new Deferred(
             loop,
@@ -175,6 +180,11 @@ public final class PollDispatcher {
       positionsAtPoll = onceCaughtUp ? Map.of() : positions();
       failureMayBeOutdated = pendingFailure != null && !fetchBuffer.fetchers().isEmpty();
       poll = new PendingPoll(max, loop.nanoTime(), wait, done);
+      readAhead.onPoll();
+      if (resumesAtPoll) {
+        resumesAtPoll = false;
+        resume();
+      }
       pollCheck.request();
     }
   }
@@ -256,6 +266,17 @@ public final class PollDispatcher {
     fetchBuffer.replace(fetcher);
     fetcher.resume();
     pollCheck.request();
+  }
+
+  private void dropReadAhead() {
+    for (TopicFetcher old : fetchBuffer.fetchers()) {
+      fetchBuffer.replace(
+          new TopicFetcher(session, streams, this, old.topic(), old.id(), old.consumedPosition()));
+    }
+    resumesAtPoll = poll == null;
+    if (!resumesAtPoll) {
+      resume();
+    }
   }
 
   private void skipTo(ResolvedStart oldest) {
@@ -341,11 +362,6 @@ public final class PollDispatcher {
     answer(waiting, Result.ok(records));
     if (!waiting.isCancelled()) {
       interrupted = false;
-      if (readAhead.isExhausted()) {
-        fetchBuffer
-            .fetchers()
-            .forEach(each -> read(each.topic(), each.id(), each.consumedPosition()));
-      }
     } else if (!records.isEmpty()) {
       for (int i = 0; i < before.length; i++) {
         read(fetchers.get(i).topic(), fetchers.get(i).id(), before[i]);

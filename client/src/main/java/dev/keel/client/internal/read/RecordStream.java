@@ -132,7 +132,7 @@ final class RecordStream {
   }
 
   void receive(Notice.Deliver delivery) {
-    if (!delivery.runs().isEmpty() && !fetcher.readAhead().admits(delivery.weight())) {
+    if (!delivery.runs().isEmpty() && !fetcher.readAhead().admit(this, delivery.weight())) {
       fetcher.pause(this);
       return;
     }

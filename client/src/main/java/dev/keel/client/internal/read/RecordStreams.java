@@ -19,13 +19,13 @@ public final class RecordStreams implements ConnectionPool.Listener {
   private static final int SHARED_BYTES = 128 << 20;
 
   private final ClientSession session;
+  private final ReadAhead.Shared readAhead = new ReadAhead.Shared();
 
   /** The low bits of a stream's number are its slot, so a look-up is one array access. */
   private @Nullable RecordStream[] slots = new RecordStream[8];
 
   private int count;
   private long lastNumber;
-  private long bufferedBytes;
 
   public RecordStreams(ClientSession session) {
     this.session = session;
@@ -37,13 +37,8 @@ public final class RecordStreams implements ConnectionPool.Listener {
     return SHARED_BYTES / (count + 1);
   }
 
-  /** What all of this client's readers and members have fetched and not yet polled. */
-  long bufferedBytes() {
-    return bufferedBytes;
-  }
-
-  void addBufferedBytes(long change) {
-    bufferedBytes += change;
+  ReadAhead.Shared readAhead() {
+    return readAhead;
   }
 
   long add(RecordStream recordStream) {

@@ -131,7 +131,7 @@ final class TopicFetcher {
     recordStreams.values().forEach(RecordStream::cancel);
     recordStreams.clear();
     readAhead().forget(this);
-    readAhead().add(-bufferedBytes);
+    readAhead().remove(bufferedBytes);
     bufferedBytes = 0;
   }
 
@@ -162,7 +162,7 @@ final class TopicFetcher {
   void consumed(int bytes) {
     boolean wasHeldBack = bufferedBytes >= MIN_WINDOW_BYTES;
     bufferedBytes -= bytes;
-    readAhead().add(-bytes);
+    readAhead().remove(bytes);
     if (wasHeldBack) {
       locateSoon();
     }

@@ -14,9 +14,12 @@ import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Slow readers of a wide topic share one client, as they do in a gateway. */
 class ReadAheadTest {
@@ -46,11 +49,7 @@ class ReadAheadTest {
 
   @Test
   void whatTheyHoldTogetherIsBounded() {
-    cluster
-        .world()
-        .partition(
-            List.of(gateway.machine()),
-            cluster.brokers().stream().map(SimBroker::machine).toList());
+    cutOff();
 
     long held = readers.stream().mapToLong(reader -> remainingIds(reader).size()).sum();
 
@@ -62,6 +61,55 @@ class ReadAheadTest {
     for (Reader reader : readers.reversed()) {
       assertThat(remainingIds(reader)).hasSize(RECORDS - 1).doesNotHaveDuplicates();
     }
+  }
+
+  @ParameterizedTest(name = "polls wait for {0} ms")
+  @ValueSource(ints = {0, 1000})
+  void aReaderThatWorksBetweenPollsGetsALargeRecordAmongSmallOnes(int waitMillis) {
+    cluster.createTopic("arrivals", TopicSettings.DEFAULT.withMinRanges(4));
+    Reader healthy = cluster.await(gateway.keel().read("arrivals", Start.EARLIEST));
+    cluster.await(healthy.poll(500, Duration.ofSeconds(1)));
+    cluster.publish("arrivals", "z" + Incompressible.text(2 * RECORD_BYTES));
+    List<String> values = new ArrayList<>();
+
+    for (int i = 0; i < 5; i++) {
+      cluster.publish("arrivals", "a", "b", "c", "d", "e", "f");
+      cluster.runFor(Duration.ofMillis(300));
+      Page page = cluster.await(healthy.poll(500, Duration.ofMillis(waitMillis)));
+      values.addAll(SimCluster.valuesOf(page.records()));
+    }
+
+    assertThat(values.size()).isEqualTo(31);
+  }
+
+  @Test
+  void soManyThatEachCannotKeepOneBatchStillGetTheirRecords() {
+    cluster.createTopic("charts");
+    String chart = Incompressible.text(2 * RECORD_BYTES);
+    cluster.publish("charts", "a" + chart, "b" + chart);
+    List<Reader> crowd =
+        Stream.generate(() -> cluster.await(gateway.keel().read("charts", Start.EARLIEST)))
+            .limit(400)
+            .toList();
+    crowd.forEach(reader -> cluster.await(reader.poll(1, Duration.ofSeconds(5))));
+    cluster.runFor(Duration.ofSeconds(1));
+
+    cutOff();
+    var polls = crowd.stream().map(reader -> reader.poll(1, Duration.ZERO)).toList();
+    cluster.runUntil(() -> polls.stream().allMatch(CompletableFuture::isDone));
+    var served = polls.stream().filter(poll -> !poll.isCompletedExceptionally());
+    long held = served.mapToLong(poll -> poll.join().records().size()).sum();
+    cluster.world().heal();
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(held).as("megabytes read ahead").isLessThan(350);
+    assertThat(held + crowd.stream().mapToLong(reader -> remainingIds(reader).size()).sum())
+        .isEqualTo(400);
+  }
+
+  private void cutOff() {
+    var brokers = cluster.brokers().stream().map(SimBroker::machine).toList();
+    cluster.world().partition(List.of(gateway.machine()), brokers);
   }
 
   private List<String> remainingIds(Reader reader) {
