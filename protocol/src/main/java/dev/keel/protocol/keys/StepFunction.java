@@ -60,6 +60,15 @@ public record StepFunction(long[] starts, long[] values) {
         : new Builder().add(keys.from(), keys.to(), value).build();
   }
 
+  /** The {@link #max} of them all, by halves: one by one would take quadratic time. */
+  public static StepFunction maxOf(List<StepFunction> parts) {
+    if (parts.size() <= 1) {
+      return parts.isEmpty() ? NONE : parts.getFirst();
+    }
+    int half = parts.size() / 2;
+    return maxOf(parts.subList(0, half)).max(maxOf(parts.subList(half, parts.size())));
+  }
+
   public long at(long hash) {
     return values[stepAt(hash)];
   }

@@ -1,6 +1,7 @@
 package dev.keel.broker.topic.locate;
 
 import dev.keel.broker.topic.state.Topic;
+import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Gather;
@@ -8,6 +9,7 @@ import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.wire.DataRequest.FindFirstRecord;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -15,16 +17,13 @@ import java.util.SequencedMap;
 /**
  * Moves a cursor over the records of other keys, so that its lag counts from a record that it has
  * yet to read. Only a segment that it has passed unevenly needs a scan, and that mostly ends at
- * once. A long scan goes on at the next measurement.
+ * once. A long scan goes on at the next measurement. The scans run in rounds, so that the topic's
+ * history is searched once for all of them.
  */
 final class FirstRecordSearch {
 
   /** {@code complete} is false if the search stopped before it had found every first record. */
-  record Found(StepFunction from, boolean complete) {
-    Found plus(Found other) {
-      return new Found(from.max(other.from), complete && other.complete);
-    }
-  }
+  record Found(StepFunction from, boolean complete) {}
 
   interface Replicas {
     void ask(
@@ -35,6 +34,14 @@ final class FirstRecordSearch {
   }
 
   private record Start(TopicId topic, StepFunction from) {}
+
+  /** The steps of a cursor that lie in one segment, which has records up to {@code end}. */
+  private record Part(SegmentLocation location, StepFunction from, long end) {
+    boolean needsScan() {
+      return from.lowest() < end
+          && !from.equals(StepFunction.over(location.range(), from.lowest()));
+    }
+  }
 
   private static final int FIRST_SCAN_BYTES = 16 << 10;
   private static final int FURTHER_SCAN_BYTES = 256 << 10;
@@ -56,8 +63,17 @@ final class FirstRecordSearch {
 
   /** {@code tail} gives the acknowledged ends of the active segments. */
   void run(Topic topic, StepFunction from, StepFunction tail, Callback<Found> done) {
-    Search search = new Search(topic, tail);
-    search.forEachUnevenPart(from, (location, part, found) -> search.resume(part, found), done);
+    Search search = new Search(topic, tail, from);
+    List<Start> starts =
+        search.unevenParts(from).stream().map(part -> new Start(topic.id(), part.from())).toList();
+    search.scanAll(
+        starts.stream().map(start -> reached.getOrDefault(start, start.from())).toList(),
+        true,
+        done.delegateFailure(
+            found -> {
+              starts.forEach(start -> remember(start, new KeySet(start.from()).select(found.from())));
+              done.ok(found);
+            }));
   }
 
   private void remember(Start start, StepFunction positions) {
@@ -70,85 +86,83 @@ final class FirstRecordSearch {
     }
   }
 
-  private interface PartSearch {
-    void run(SegmentLocation location, StepFunction part, Callback<Found> done);
-  }
-
   private final class Search {
     private final Topic topic;
     private final StepFunction tail;
+    private final List<StepFunction> passed = new ArrayList<>();
+    private boolean complete = true;
     private int furtherScans;
 
-    Search(Topic topic, StepFunction tail) {
+    Search(Topic topic, StepFunction tail, StepFunction from) {
       this.topic = topic;
       this.tail = tail;
+      passed.add(from);
     }
 
-    void forEachUnevenPart(StepFunction from, PartSearch search, Callback<Found> done) {
-      Gather.<SegmentLocation, Found>all(
-          topic.locations(from) instanceof Result.Ok<List<SegmentLocation>>(var all)
-              ? all
-              : List.of(),
-          (location, found) -> {
-            StepFunction part = location.keys().select(from).raisedTo(location.start());
-            if (part.lowest() >= endOf(location)
-                || part.equals(StepFunction.over(location.range(), part.lowest()))) {
-              found.ok(new Found(StepFunction.NONE, true));
-            } else {
-              search.run(location, part, found);
-            }
-          },
-          done.delegateFailure(
-              parts -> done.ok(parts.stream().reduce(new Found(from, true), Found::plus))));
+    List<Part> unevenParts(StepFunction from) {
+      return topic.locations(from) instanceof Result.Ok<List<SegmentLocation>>(var all)
+          ? all.stream().map(location -> partIn(location, from)).filter(Part::needsScan).toList()
+          : List.of();
     }
 
-    void resume(StepFunction part, Callback<Found> done) {
-      Start start = new Start(topic.id(), part);
-      forEachUnevenPart(
-          topic.skipMissing(reached.getOrDefault(start, part)),
-          (location, rest, found) -> scan(location, rest, FIRST_SCAN_BYTES, found, () -> {}),
-          done.delegateFailure(
-              found -> {
-                remember(start, found.from());
-                done.ok(found);
-              }));
+    void scanAll(List<StepFunction> unfinished, boolean first, Callback<Found> done) {
+      StepFunction joined = StepFunction.maxOf(unfinished);
+      if (joined.isEmpty()) {
+        done.ok(new Found(StepFunction.maxOf(passed), complete));
+        return;
+      }
+      StepFunction from = topic.skipMissing(joined);
+      passed.add(from);
+      Gather.<Part, StepFunction>all(
+          unevenParts(from),
+          first ? (part, rest) -> scan(part, FIRST_SCAN_BYTES, rest) : this::scanFurther,
+          done.delegateFailure(rest -> scanAll(rest, false, done)));
     }
 
-    private void scanFurther(SegmentLocation location, StepFunction part, Callback<Found> done) {
+    private void scanFurther(Part part, Callback<StepFunction> rest) {
       if (++furtherScans > FURTHER_SCANS_PER_SEARCH
           || furtherScansInFlight >= FURTHER_SCANS_IN_FLIGHT) {
-        done.ok(new Found(part, false));
+        stopAt(part.from(), false, rest);
       } else {
         furtherScansInFlight++;
-        scan(location, part, FURTHER_SCAN_BYTES, done, () -> furtherScansInFlight--);
+        scan(
+            part,
+            FURTHER_SCAN_BYTES,
+            result -> {
+              furtherScansInFlight--;
+              rest.complete(result);
+            });
       }
     }
 
-    private void scan(
-        SegmentLocation location,
-        StepFunction part,
-        int bytes,
-        Callback<Found> done,
-        Runnable answered) {
+    /** {@code rest} gets the positions from which the next round goes on, if there are any. */
+    private void scan(Part part, int bytes, Callback<StepFunction> rest) {
       replicas.ask(
           topic,
-          location,
-          new FindFirstRecord(location.segment(), part, endOf(location), bytes),
+          part.location(),
+          new FindFirstRecord(part.location().segment(), part.from(), part.end(), bytes),
           result -> {
-            answered.run();
             if (!(result instanceof Result.Ok<FindFirstRecord.Found>(var first))) {
-              done.ok(new Found(part, false));
+              stopAt(part.from(), false, rest);
             } else if (first.isRecord()) {
-              done.ok(new Found(part.raisedTo(first.position()), true));
+              stopAt(part.from().raisedTo(first.position()), true, rest);
             } else {
-              forEachUnevenPart(
-                  topic.skipMissing(part.raisedTo(first.position())), this::scanFurther, done);
+              rest.ok(part.from().raisedTo(first.position()));
             }
           });
     }
 
-    private long endOf(SegmentLocation location) {
-      return location.isActive() ? tail.at(location.range().from()) : location.end();
+    private void stopAt(StepFunction positions, boolean isRecord, Callback<StepFunction> rest) {
+      passed.add(positions);
+      complete &= isRecord;
+      rest.ok(StepFunction.NONE);
+    }
+
+    private Part partIn(SegmentLocation location, StepFunction from) {
+      return new Part(
+          location,
+          location.keys().select(from).raisedTo(location.start()),
+          location.isActive() ? tail.at(location.range().from()) : location.end());
     }
   }
 }

@@ -299,7 +299,7 @@ public final class PositionResolver {
             endOf.accept(
                 range,
                 found.delegateFailure(end -> found.ok(StepFunction.over(range.keys(), end)))),
-        done.delegateFailure(parts -> done.ok(join(parts))));
+        done.delegateFailure(parts -> done.ok(StepFunction.maxOf(parts))));
   }
 
   /** Skips the sealed segments that lie before the time, and searches the next. */
@@ -326,7 +326,7 @@ public final class PositionResolver {
                           done.ok(
                               topic
                                   .gaps()
-                                  .keepAhead(topic.skipMissing(join(parts)), time)
+                                  .keepAhead(topic.skipMissing(StepFunction.maxOf(parts)), time)
                                   .max(topic.floor()))));
             }));
   }
@@ -369,9 +369,5 @@ public final class PositionResolver {
         locator.withPreferredSourcesFirst(location).sources(),
         (replica, answered) -> context.replicas().call(replica, request, answered),
         done);
-  }
-
-  private static StepFunction join(List<StepFunction> parts) {
-    return parts.stream().reduce(StepFunction.NONE, StepFunction::max);
   }
 }

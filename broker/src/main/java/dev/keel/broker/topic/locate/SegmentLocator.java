@@ -7,6 +7,7 @@ import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Gather;
@@ -20,8 +21,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,10 +127,7 @@ public final class SegmentLocator {
               + topic.name()
               + "' is waiting for a majority of its replicas: check that the brokers are up.");
     } else {
-      Map<SegmentId, List<SegmentLocation>> onward = new LinkedHashMap<>();
-      ready.stream()
-          .filter(location -> !location.isActive())
-          .forEach(location -> onward.put(location.segment(), activeAfter(topic, location)));
+      var onward = activeAfter(topic, ready.stream().filter(each -> !each.isActive()).toList());
       done.ok(new Locate.Locations(ready, onward, historyOf(request.producer(), topic, ready)));
     }
   }
@@ -149,20 +149,40 @@ public final class SegmentLocator {
   }
 
   /**
-   * The active segments that follow a sealed one. Their writers need not be open until the reader
-   * has finished the sealed segment.
+   * The active segments that follow each sealed one, from one search for them all. They only save
+   * the reader a look-up, so there are none if that search meets a gap.
    */
-  private List<SegmentLocation> activeAfter(Topic topic, SegmentLocation ended) {
+  private Map<SegmentId, List<SegmentLocation>> activeAfter(
+      Topic topic, List<SegmentLocation> sealed) {
+    Map<SegmentId, List<SegmentLocation>> onward = new LinkedHashMap<>();
+    StepFunction ends =
+        StepFunction.maxOf(sealed.stream().map(each -> each.keys().at(each.end())).toList());
+    if (!ends.isEmpty() && topic.locations(ends) instanceof Result.Ok<List<SegmentLocation>>(var next)) {
+      StepFunction active =
+          StepFunction.maxOf(
+              next.stream()
+                  .filter(SegmentLocation::isActive)
+                  .map(each -> each.keys().membership())
+                  .toList());
+      for (SegmentLocation ended : sealed) {
+        onward.put(ended.segment(), activeOver(topic, ended.keys().select(active)));
+      }
+    }
+    return onward;
+  }
+
+  /** Their writers need not be open until the reader has finished the sealed segment. */
+  private List<SegmentLocation> activeOver(Topic topic, StepFunction keys) {
+    Set<ActiveRange> ranges = new LinkedHashSet<>();
+    keys.present().forEach(step -> ranges.addAll(topic.rangesOver(step.from(), step.to())));
     List<SegmentLocation> active = new ArrayList<>();
-    if (topic.locations(ended.keys().at(ended.end()))
-        instanceof Result.Ok<List<SegmentLocation>>(var next)) {
-      for (SegmentLocation location : next) {
-        ActiveRange range = topic.rangeAt(location.range().from());
-        if (location.isActive() && range.sealing() == null && context.isUsable(range.writer())) {
-          active.add(location);
-          if (!opener.isOpen(range)) {
-            opener.openOrReplace(topic, range, Callback.ignore());
-          }
+    for (ActiveRange range : ranges) {
+      if (range.sealing() == null && context.isUsable(range.writer())) {
+        KeySet own = new KeySet(KeySet.of(range.keys()).select(keys));
+        active.add(
+            SegmentLocation.of(range.segment(), SegmentLocation.OPEN, own, List.of(range.writer())));
+        if (!opener.isOpen(range)) {
+          opener.openOrReplace(topic, range, Callback.ignore());
         }
       }
     }
