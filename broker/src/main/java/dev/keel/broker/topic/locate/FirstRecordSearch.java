@@ -71,7 +71,8 @@ final class FirstRecordSearch {
         true,
         done.delegateFailure(
             found -> {
-              starts.forEach(start -> remember(start, new KeySet(start.from()).select(found.from())));
+              starts.forEach(
+                  start -> remember(start, new KeySet(start.from()).select(found.from())));
               done.ok(found);
             }));
   }

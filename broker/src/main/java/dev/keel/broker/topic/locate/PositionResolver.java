@@ -32,6 +32,7 @@ public final class PositionResolver {
   /** A caller's "now" may be a little ahead of the writers', so it is made to wait for them. */
   private static final long MAX_WAIT_MILLIS = 2_000;
 
+  private static final long ANY_TIME = Long.MIN_VALUE;
   private static final int SEARCH_BYTES = 512 << 10;
 
   private static final Failure NOT_YET =
@@ -62,7 +63,7 @@ public final class PositionResolver {
         done.delegateFailure(positions -> done.ok(new ResolvedStart(layout, positions)));
     switch (start) {
       case StartPosition.Earliest earliest -> found.ok(topic.floor());
-      case StartPosition.Latest latest -> acknowledgedEnds(topic, Long.MIN_VALUE, found);
+      case StartPosition.Latest latest -> acknowledgedEnds(topic, ANY_TIME, found);
       case StartPosition.At(long time) -> positionsAtTimestamp(topic, time, found);
       case StartPosition.From(DecodedCursor cursor) ->
           found.complete(cursor.in(topic.name(), topic.id()));
@@ -85,9 +86,9 @@ public final class PositionResolver {
       done.fail(DecodedCursor.TAKEN_BACK);
       return;
     }
-    Gather.<ActiveRange, Done>all(
-        List.copyOf(topic.ranges()),
-        (range, checked) -> {
+    ActiveRangeQuery.<Done>askAll(
+        topic,
+        (range, isSuccessor, checked) -> {
           long highest = KeySet.of(range.keys()).select(positions).highest();
           if (highest <= range.segment().start()) {
             checked.ok(Done.DONE);
@@ -97,7 +98,13 @@ public final class PositionResolver {
             checkAtWriter(topic, range, highest, checked);
           }
         },
-        done.delegateFailure(ranges -> done.ok(Done.DONE)));
+        done.delegateFailure(
+            ranges ->
+                // A seal that has ended meanwhile may have skipped some of the positions.
+                done.complete(
+                    topic.isOfAnotherHistory(positions)
+                        ? Result.failed(DecodedCursor.TAKEN_BACK)
+                        : Result.ok(Done.DONE))));
   }
 
   private void checkAtWriter(Topic topic, ActiveRange range, long position, Callback<Done> done) {
@@ -146,10 +153,7 @@ public final class PositionResolver {
                                   end -> searchForResent(request, from, location, end, done));
                           if (location.isActive()) {
                             acknowledgedEnd(
-                                topic,
-                                topic.rangeAt(location.range().from()),
-                                Long.MIN_VALUE,
-                                ended);
+                                topic, topic.rangeAt(location.range().from()), ANY_TIME, ended);
                           } else {
                             ended.ok(location.end());
                           }
@@ -196,11 +200,13 @@ public final class PositionResolver {
     boolean offline = topic.hasOfflineRange(context.map());
     ends(
         topic,
-        (range, found) -> {
-          if (range.isOffline(context.map())) {
+        (range, isSuccessor, found) -> {
+          if (isSuccessor) {
+            found.ok(range.segment().start());
+          } else if (range.isOffline(context.map())) {
             survivingEnd(range, found);
           } else {
-            acknowledgedEnd(topic, range, Long.MIN_VALUE, found);
+            acknowledgedEnd(topic, range, ANY_TIME, found);
           }
         },
         done.delegateFailure(
@@ -267,12 +273,22 @@ public final class PositionResolver {
 
   /**
    * The positions after every record acknowledged before this call. Such a record lies before its
-   * range's active segment, or that segment's writer acknowledged it and knows so.
+   * range's active segment, or that segment's writer acknowledged it and knows so. A segment that
+   * began during the call has none.
    *
    * @param time it fails if a record beyond those positions may yet be stamped before this
    */
   private void acknowledgedEnds(Topic topic, long time, Callback<StepFunction> done) {
-    ends(topic, (range, found) -> acknowledgedEnd(topic, range, time, found), done);
+    ends(
+        topic,
+        (range, isSuccessor, found) -> {
+          if (isSuccessor && time == ANY_TIME) {
+            found.ok(range.segment().start());
+          } else {
+            acknowledgedEnd(topic, range, time, found);
+          }
+        },
+        done);
   }
 
   private void acknowledgedEnd(Topic topic, ActiveRange range, long time, Callback<Long> done) {
@@ -292,12 +308,13 @@ public final class PositionResolver {
   }
 
   private static void ends(
-      Topic topic, BiConsumer<ActiveRange, Callback<Long>> endOf, Callback<StepFunction> done) {
-    Gather.<ActiveRange, StepFunction>all(
-        List.copyOf(topic.ranges()),
-        (range, found) ->
-            endOf.accept(
+      Topic topic, ActiveRangeQuery.Question<Long> endOf, Callback<StepFunction> done) {
+    ActiveRangeQuery.<StepFunction>askAll(
+        topic,
+        (range, isSuccessor, found) ->
+            endOf.ask(
                 range,
+                isSuccessor,
                 found.delegateFailure(end -> found.ok(StepFunction.over(range.keys(), end)))),
         done.delegateFailure(parts -> done.ok(StepFunction.maxOf(parts))));
   }

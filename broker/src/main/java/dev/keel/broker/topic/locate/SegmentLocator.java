@@ -157,7 +157,8 @@ public final class SegmentLocator {
     Map<SegmentId, List<SegmentLocation>> onward = new LinkedHashMap<>();
     StepFunction ends =
         StepFunction.maxOf(sealed.stream().map(each -> each.keys().at(each.end())).toList());
-    if (!ends.isEmpty() && topic.locations(ends) instanceof Result.Ok<List<SegmentLocation>>(var next)) {
+    if (!ends.isEmpty()
+        && topic.locations(ends) instanceof Result.Ok<List<SegmentLocation>>(var next)) {
       StepFunction active =
           StepFunction.maxOf(
               next.stream()
@@ -180,7 +181,8 @@ public final class SegmentLocator {
       if (range.sealing() == null && context.isUsable(range.writer())) {
         KeySet own = new KeySet(KeySet.of(range.keys()).select(keys));
         active.add(
-            SegmentLocation.of(range.segment(), SegmentLocation.OPEN, own, List.of(range.writer())));
+            SegmentLocation.of(
+                range.segment(), SegmentLocation.OPEN, own, List.of(range.writer())));
         if (!opener.isOpen(range)) {
           opener.openOrReplace(topic, range, Callback.ignore());
         }

@@ -19,8 +19,10 @@ import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.wire.DataRequest.Stop;
 import dev.keel.runtime.KeyedWaiters;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,6 +65,9 @@ public final class SegmentSealer {
   /** The segments being sealed of which at least one replica has flushed a fence. */
   private final Set<SegmentId> fenced = new HashSet<>();
 
+  /** A topic for each deletion that waits for another seal to end. */
+  private final List<TopicId> awaitingDeletion = new ArrayList<>();
+
   private boolean resigned;
 
   public SegmentSealer(TopicContext context, SegmentPlacer placer, Consumer<SegmentId> onSealed) {
@@ -97,12 +102,24 @@ public final class SegmentSealer {
   /**
    * Begins a seal, unless one of its ranges is already sealing. Either way, {@code changed}
    * completes when the topic should be read again.
+   *
+   * <p>A deletion needs an instant at which no range is sealing, so no seal overtakes it.
    */
   public void replace(Topic topic, SealPlan plan, SealReason reason, Callback<Done> changed) {
     SealJob sealJob = new SealJob(topic, plan, reason);
     Optional<ActiveRange> conflicting = sealJob.ranges.stream().filter(this::isSealing).findFirst();
-    if (conflicting.isPresent()) {
-      waiters.await(conflicting.get().id(), RequestWaits.SEAL, changed);
+    boolean deletes = plan.equals(SealPlan.DELETE);
+    if (conflicting.isPresent() && deletes) {
+      awaitingDeletion.add(topic.id());
+      waiters.await(
+          conflicting.get().id(),
+          RequestWaits.SEAL,
+          result -> {
+            awaitingDeletion.remove(topic.id());
+            changed.complete(result);
+          });
+    } else if (conflicting.isPresent() || (!deletes && awaitingDeletion.contains(topic.id()))) {
+      waiters.await(conflicting.orElse(sealJob.ranges.getFirst()).id(), RequestWaits.SEAL, changed);
     } else {
       begin(sealJob, changed);
     }
