@@ -109,6 +109,10 @@ final class SegmentWriter implements SegmentTail {
   Result<AcknowledgedEnd> reopen(SegmentDescriptor current) {
     if (current.settingsVersion() > descriptor.settingsVersion()) {
       descriptor = current;
+      // Retention counts only sealed bytes, and a full disk takes no produce that would roll them.
+      if (!stopping) {
+        rollIfDue();
+      }
     }
 
     long nowMillis = Math.max(lastTimestampMillis, owner.clock().nowMillis());
@@ -350,9 +354,7 @@ final class SegmentWriter implements SegmentTail {
     quorum.offer(batch);
   }
 
-  /**
-   * Checked only on a produce, so an idle segment costs no timer and is never rolled for its age.
-   */
+  /** Checked only on a produce or a change of settings, so an idle segment costs no timer. */
   private void rollIfDue() {
     TopicSettings settings = descriptor.settings();
     boolean due =

@@ -106,7 +106,7 @@ final class ClusterDiagnosis {
     addFor(
         "Brokers whose disk is full",
         brokersThatAre(BrokerCondition::full),
-        "Add space, shorten a retention with keel topic alter, or delete a topic. Never delete a broker's files.");
+        "Add space, shorten a retention by age with keel topic alter, or delete a topic. Never delete a broker's files.");
     if (!view.inMinority()) {
       addFor(
           "Brokers that are degraded",

@@ -10,6 +10,8 @@ import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,5 +47,27 @@ class SizeRetentionTest {
     }
 
     assertThat(kept.size()).isLessThan(KEPT + 2 * ranges * KEPT / 4 + KEPT / 4);
+  }
+
+  @Test
+  void aShorterRetentionCountsTheActiveSegmentThoughTheDisksTakeNoAppend() {
+    cluster.createTopic(TOPIC, TopicSettings.DEFAULT.withSegments(KEPT * RECORD_BYTES, 0));
+    String padding = Incompressible.text(RECORD_BYTES);
+    IntStream.range(0, 3 * KEPT / 2).forEach(i -> cluster.publish(TOPIC, "a" + i + padding));
+    List<String> all = cluster.readValues(TOPIC, Start.EARLIEST);
+    cluster.brokers().stream()
+        .map(broker -> broker.machine().drive())
+        .forEach(drive -> drive.limitTo(drive.usedBytes()));
+    cluster.runFor(Duration.ofSeconds(5));
+
+    cluster.await(
+        cluster
+            .admin()
+            .alterTopic(TOPIC, old -> old.withRetention(TopicSettings.UNLIMITED, 10_000)));
+    cluster.runFor(Duration.ofSeconds(5));
+
+    List<String> kept = cluster.readValues(TOPIC, Start.EARLIEST);
+    assertThat(kept.size()).isBetween(10, KEPT);
+    assertThat(kept.equals(all.subList(all.size() - kept.size(), all.size()))).isTrue();
   }
 }
