@@ -2,6 +2,7 @@ package dev.keel.client.internal.admin;
 
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.RootStatus;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.topic.OrphanedTail;
@@ -30,7 +31,7 @@ public record ClusterStatus(ClusterView view, @Nullable RootStatus root, List<Vn
     ClusterMap map = view.map();
     int segments = vnodes.stream().mapToInt(VnodeStatus::underReplicated).sum();
     long wholeVnodes = vnodes.stream().filter(this::isFullyReplicated).count();
-    int shortRoot = root != null && root.votersCaughtUp() && areServing(VnodeId.ROOT) ? 0 : 1;
+    int shortRoot = root != null && root.votersCaughtUp() && hasAllReplicas(VnodeId.ROOT) ? 0 : 1;
     int silent = root == null ? 0 : root.unresponsive().size();
     int allVnodes = Math.max(map.ring().vnodes().size(), root == null ? 0 : root.vnodes());
     return segments + allVnodes - (int) wholeVnodes + shortRoot + silent;
@@ -52,10 +53,15 @@ public record ClusterStatus(ClusterView view, @Nullable RootStatus root, List<Vn
   private boolean isFullyReplicated(VnodeStatus vnode) {
     return vnode.votersCaughtUp()
         && (root == null || vnode.epoch() >= root.epoch())
-        && areServing(vnode.leader().vnode());
+        && hasAllReplicas(vnode.leader().vnode());
   }
 
-  private boolean areServing(VnodeId group) {
-    return view.map().replicasOf(group).stream().allMatch(view.map()::isServing);
+  /** As with a segment's copies, a replica that is surplus in its zone does not count. */
+  private boolean hasAllReplicas(VnodeId group) {
+    ClusterMap map = view.map();
+    List<DiskId> replicas = map.replicasOf(group);
+    return map.zoneRule()
+        .select(replicas.stream().filter(map::isServing), replicas.size())
+        .equals(replicas);
   }
 }
