@@ -43,6 +43,9 @@ final class FetchOperation {
   /** How often a waiting fetch sends a heartbeat, and checks for a new generation. */
   private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
 
+  /** A member's session runs from the answer, so a heartbeat that is older is sent again first. */
+  private static final Duration MAX_HEARTBEAT_AGE = Duration.ofMillis(20);
+
   private final ClientSession session;
   private final AcknowledgedPositions acknowledged;
   private final TopicAuthorizer authorizer;
@@ -53,6 +56,7 @@ final class FetchOperation {
   private final boolean continues;
   private @Nullable Delivery delivered;
   private @Nullable Timer nextCheck;
+  private long checkedNanos;
   private boolean finished;
 
   FetchOperation(
@@ -220,7 +224,8 @@ final class FetchOperation {
         .ifPresent(
             topic ->
                 session.call(new ReportLag(fetch.memberRef().group(), topic), Callback.ignore()));
-    if (records.isEmpty()) {
+    if (records.isEmpty()
+        || session.loop().nanoTime() - checkedNanos > MAX_HEARTBEAT_AGE.toNanos()) {
       checkToken(false, same -> done.ok(delivery));
     } else {
       done.ok(delivery);
@@ -242,6 +247,7 @@ final class FetchOperation {
               if (refusal != null) {
                 done.fail(refusal);
               } else if (!finished) {
+                checkedNanos = session.loop().nanoTime();
                 next.accept(assignment);
               }
             },

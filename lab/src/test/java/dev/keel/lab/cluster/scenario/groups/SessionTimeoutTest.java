@@ -98,6 +98,21 @@ class SessionTimeoutTest {
     assertThat(cluster.await(calls.heartbeat(silent)).member()).isEqualTo(silent.member());
   }
 
+  @ParameterizedTest
+  @CsvSource({"250", "450", "1450"})
+  void theTimeoutRunsFromTheAnswerToAFetchThatWaited(int waitedMillis) {
+    FencingToken token = cluster.await(calls.heartbeat(silent)).token();
+    var fetch =
+        calls.fetch(new FetchRequest(silent, token, null, 10, Duration.ofSeconds(5), false));
+    cluster.runFor(Duration.ofMillis(waitedMillis));
+    var unused = cluster.client().producer().send("arrivals", "ship", "docked");
+    assertThat(cluster.await(fetch).records()).hasSize(1);
+
+    cluster.runFor(Duration.ofMillis(9_950));
+
+    assertThat(cluster.await(calls.heartbeat(silent)).member()).isEqualTo(silent.member());
+  }
+
   @Test
   void timeWithoutACoordinatorIsNotCounted() {
     cluster.runFor(Duration.ofSeconds(3));
