@@ -36,19 +36,21 @@ final class SkippingReader {
     var unused =
         reader
             .poll(3, Duration.ofSeconds(1))
-            .handle(this::note)
-            .thenCompose(next -> next)
+            .thenAccept(this::note)
+            .exceptionallyCompose(failure -> skipIfAllowed(failure.getCause()))
             .whenComplete(
                 (done, failure) -> cluster.world().after(Duration.ofMillis(5), this::poll));
   }
 
-  private CompletableFuture<?> note(@Nullable Page page, @Nullable Throwable failure) {
-    if (page != null) {
-      records.addAll(page.records());
-      events.addAll(SimCluster.valuesOf(page.records()));
-    } else if (failure instanceof KeelException e && e.code().isSkippable()) {
+  private void note(Page page) {
+    records.addAll(page.records());
+    events.addAll(SimCluster.valuesOf(page.records()));
+  }
+
+  private CompletableFuture<Void> skipIfAllowed(@Nullable Throwable failure) {
+    if (failure instanceof KeelException e && e.code().isSkippable()) {
       events.add(e.code().name());
-      return reader.skipExpired();
+      return reader.skipExpired().thenAccept(skipped -> {});
     }
     return CompletableFuture.completedFuture(null);
   }
