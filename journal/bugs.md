@@ -209,6 +209,9 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [211](bugs/211-poll-interval-adds-the-wait.md) | In Python and Node, a hung member kept its keys for its last poll's whole wait too | fixed |
 | [212](bugs/212-guessed-lag-called-exact.md) | A lag that was a guess was not marked as estimated | fixed |
 | [213](bugs/213-every-disk-very-slow.md) | While every disk takes about half a second for an fsync, the vnodes keep no leader | **open** |
+| [215](bugs/215-paused-streams-starve.md) | A few slow groups on a gateway kept other groups from some of their keys | fixed |
+| [216](bugs/216-more-unprintable-exceptions.md) | Two more kinds of unprintable exception stopped the Java client | fixed |
+| [220](bugs/220-one-cut-in-a-row.md) | With ten brokers or more, one cut link could stop a bare majority | fixed |
 
 ## Before the numbered list
 
