@@ -203,12 +203,17 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [200](bugs/200-forged-cursor-in-an-offline-range.md) | A forged cursor can cover an offline range's unacknowledged records | **open** |
 | [202](bugs/202-stalls-at-cut-links.md) | A few cut links stalled produces, joins and deliveries for as long as they lasted | fixed |
 | [203](bugs/203-unprintable-exception.md) | A handler's exception whose message threw stopped the whole Java client | fixed |
+| [204](bugs/204-status-ignores-vnodes-in-one-zone.md) | The status showed no problem while vnodes had two replicas in one of three zones | fixed |
+| [205](bugs/205-one-read-deposes-leaders.md) | One read of a wide topic's history stalled the control loop, and deposed the broker's leaders | fixed |
+| [206](bugs/206-rolling-topic-has-no-latest.md) | A wide topic whose segments kept rolling had no `latest`, no lag and no deletion | fixed |
 | [207](bugs/207-one-refusal-costs-throughput.md) | After a refusal, disks that could not keep up stored up to a fifth less than they could | fixed |
 | [208](bugs/208-writer-with-a-slow-network.md) | A writer with a slow network kept its segments, and their records timed out | fixed |
+| [209](bugs/209-retention-size-frees-nothing-when-full.md) | On full disks, a shorter retention by size freed less than it could, and less than the documents said | **open** |
 | [210](bugs/210-python-callback-exits.md) | A Python callback that called `sys.exit` made `flush` and `close` hang | fixed |
 | [211](bugs/211-poll-interval-adds-the-wait.md) | In Python and Node, a hung member kept its keys for its last poll's whole wait too | fixed |
 | [212](bugs/212-guessed-lag-called-exact.md) | A lag that was a guess was not marked as estimated | fixed |
 | [213](bugs/213-every-disk-very-slow.md) | While every disk takes about half a second for an fsync, the vnodes keep no leader | **open** |
+| [214](bugs/214-session-ran-from-before-the-answer.md) | After a fetch that had waited, a member's session was up to half a second short | fixed |
 | [215](bugs/215-paused-streams-starve.md) | A few slow groups on a gateway kept other groups from some of their keys | fixed |
 | [216](bugs/216-more-unprintable-exceptions.md) | Two more kinds of unprintable exception stopped the Java client | fixed |
 | [220](bugs/220-one-cut-in-a-row.md) | With ten brokers or more, one cut link could stop a bare majority | fixed |

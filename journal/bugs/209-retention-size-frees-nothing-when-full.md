@@ -7,9 +7,11 @@
 **Cause:** there are two. Retention counts only sealed bytes, and a writer rolled only at an append, which a full disk refuses. So the last sealed segment stayed, however much followed it.
 And a topic within one segment has its newest bytes in that segment.
 
-**Fix:** a writer rolls when new settings make its segment too large, so the segments before it go. The second cause has no fix while only whole segments are deleted: that segment holds the bytes that the retention promises to keep.
-The eight topics are such a case. The guide and the status now name the remedies that work there, which are a retention by age and a deletion.
+**Fix:** a writer rolls when new settings make its segment too large, so the segments before it go.
 
-**Test:** `SizeRetentionTest.aShorterRetentionCountsTheActiveSegmentThoughTheDisksTakeNoAppend`.
+**Open:** the second cause, which is that of the eight topics. Only whole segments are deleted, and that segment holds the bytes that the retention promises to keep. Trimming a segment's start has not been built.
+The guide and the status name the remedies that work there, which are a retention by age and a deletion.
+
+**Test:** `SizeRetentionTest.aShorterRetentionCountsTheActiveSegmentThoughTheDisksTakeNoAppend`. `aShorterRetentionFreesPartOfATopicThatIsOneSegment` is expected to fail.
 
 **Cost:** a change of settings may roll each range once.

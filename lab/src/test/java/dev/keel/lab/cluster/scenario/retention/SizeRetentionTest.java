@@ -6,6 +6,7 @@ import dev.keel.client.Start;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.Incompressible;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,5 +70,23 @@ class SizeRetentionTest {
     List<String> kept = cluster.readValues(TOPIC, Start.EARLIEST);
     assertThat(kept.size()).isBetween(10, KEPT);
     assertThat(kept.equals(all.subList(all.size() - kept.size(), all.size()))).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(bug = 209, with = "records kept")
+  void aShorterRetentionFreesPartOfATopicThatIsOneSegment() {
+    cluster.createTopic(TOPIC);
+    String padding = Incompressible.text(RECORD_BYTES);
+    IntStream.range(0, KEPT).forEach(i -> cluster.publish(TOPIC, "a" + i + padding));
+
+    cluster.await(
+        cluster
+            .admin()
+            .alterTopic(TOPIC, old -> old.withRetention(TopicSettings.UNLIMITED, 10_000)));
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST).size())
+        .as("records kept")
+        .isLessThan(KEPT);
   }
 }
