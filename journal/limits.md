@@ -26,7 +26,7 @@ A row that is **not settled** has no verdict yet, and so no bug's number or mark
 | 17 | With `consume` on a group, a token can commit for any member | no bug | The right is to the group: the same token may join, be given the keys and commit them, so a secret for each member would take nothing from it. Since 104 it cannot commit beyond the end |
 | 18 | One producer uses up a topic's names for a day | fixed | 121, for other owners: `ProducerBudgetTest.anOwnerThatTakesAllTheNames*`. An owner's own 50,000 a day stay, as a bound with a clear refusal; names are not released at close |
 | 19 | A named producer's resend after a day is stored twice; later numbers sent first drop earlier ones | fixed / no bug | The second half is bugs 3 and 84 (`SkippedNumbersTest`, `KafkaSequenceGapIT`). The first is the stated term of a name, a day: a resend after it is a new record, and no library retries for over an hour |
-| 20 | Kafka: listeners differ in `--kafka-partitions`; a partitioner that ignores keys | fixed / no bug | 137, `LeaderAddressTest`. A partitioner that spreads one key has the producer itself send its records in separate streams, in no order that a broker can know; they are still read in the order of their acknowledgment. 166 is fixed: `PlainProduceTest` |
+| 20 | Kafka: listeners differ in `--kafka-partitions`; a partitioner that ignores keys | fixed / no bug | 137, `LeaderAddressTest`. A partitioner that spreads one key has the producer itself send its records in separate streams, in no order that a broker can know; they are still read in the order of their acknowledgment. 166 is open |
 | 21 | A broker that gossip does not reach accepts a revoked token | fixed | 91, 120: `TokenRevocationTest`. What remains is the seconds until a broker knows that it is cut off, or until one that wakes hears a peer, which S7 allows |
 | 21 | A revocation confirmed at the moment of a cut | fixed | 152: `TokenRevocationTest` |
 | 22 | No quota on stored bytes; brokers' certificates; the audit log | no bug | Groups, members, names, ranges and sealed segments are charged to their owner (121, 145), and a quota bounds a token's rate (S10). Nothing promises a share of the disks, or of one gateway's time: retention bounds a topic, and full disks lose nothing (D8, D9). The threat model trusts brokers |

@@ -6,16 +6,13 @@
 
 **Cause:** since [125](125-node-0-flips.md) a leader changes when a broker returns or is suspected, while the old connection lives on. Kafka's old leader would refuse the batch, which keeps the order of a producer that does not retry. Any of Keel's listeners takes it.
 
-**Fix:** the listeners fence each other at the writers (`PlainStream`). Such batches now go through a named producer, one for each topic and client id. A listener takes that name in the topic's vnode (`TakeName`), which raises its floor
-above all that the last holder may send, so a writer refuses the old holder's records once it has one of the new. Before each send the listener asks whether it still holds the name.
-A batch may also lie unread in a socket while the name goes elsewhere. So a listener that takes the name from another refuses the batches of the connections that it had by then, and closes those. No clock is involved.
-The error is not NOT_LEADER_OR_FOLLOWER, after which librdkafka resends even with `retries=0`: with that, five of ten such producers were still reordered over nine pauses of real brokers, and without it none.
+**Open:** a fix was built, and undone. The listeners took a name from each other, one for each topic and client id, whose floor fenced the last holder at the writers. A batch may lie unread in a socket meanwhile, so the taker also refused the connections that it had by then.
+That kept the order, on the simulator and over nine pauses of real brokers. But on a healthy cluster it [locked producers out and dropped records](222-acks-0-producer-locks-others-out.md), and [failed a new producer's first record](223-new-producer-refused-on-a-healthy-cluster.md), which is worse.
 
-Undoing 125 would not have done: librdkafka then drops its connection at each change of leader, and the batch that it gives up is still stored late.
+Exempting `acks=0`, and dating connections better, would not have been enough. Such a batch has no producer's id or number, and unrelated producers share their library's default client id.
+So a late batch that its own producer has overtaken looks like one that came while a stranger wrote through another listener, and a fence that refuses the first refuses the second.
+Not tried: a leader for each topic that the vnode elects, as Kafka's controller does. Its changes would fail the batches of every producer that does not retry, as Kafka's do.
 
-**Test:** `PlainProduceTest`.
+Undoing 125 would not help: librdkafka then drops its connection at each change of leader, and the batch that it gives up is still stored late.
 
-**Cost:** a batch without idempotence waits for a ReadIndex round, and needs the vnode's majority. Each client id takes one of the topic's names.
-The first batches after a change of leader are refused, however late they come. A producer with no retries reports them as failed, and Kafka's Java producer may reorder them as it retries, as at Kafka's own change of leader.
-With `acks=0` nobody would hear of a refusal, so such a batch is taken, and can still be overtaken.
-The producers of one client id fail together when one of the topic's ranges is offline, and interrupt each other for as long as they use different listeners. A new request and command, and a field for each name.
+**Test:** `PlainProduceTest.itsRecordsKeepTheirOrderThoughAListenerStalls`, which is expected to fail. Its control keeps the leader.

@@ -21,7 +21,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -38,7 +37,6 @@ public final class KafkaListener {
   private final Authenticator authenticator;
   private final BooleanSupplier inMinority;
   private final MetadataResponder metadata;
-  private final PlainStreams plainStreams;
   private final ReadThrottle throttle = new ReadThrottle();
   private final ConnectionLimiter connections =
       new ConnectionLimiter(
@@ -55,7 +53,6 @@ public final class KafkaListener {
     this.authenticator = authenticator;
     this.client = client;
     this.inMinority = inMinority;
-    this.plainStreams = new PlainStreams(settings.advertised(), new SecureRandom().nextLong());
     this.metadata =
         new MetadataResponder(new ListenerDirectory(settings, view, inMinority), client.admin());
   }
@@ -127,8 +124,7 @@ public final class KafkaListener {
                           new ConnectionContext(client, channel.eventLoop(), System::nanoTime),
                           view.map().maxRecordBytes(),
                           metadata,
-                          streamsBudget,
-                          plainStreams);
+                          streamsBudget);
                   var unusedListener =
                       channel.closeFuture().addListener(closed -> produces.close());
                   var sasl =

@@ -20,8 +20,7 @@ import org.apache.kafka.common.requests.MetadataRequest;
 
 /**
  * Names a leader for each of a producer's topics, and lists those and the seeds. Any listener takes
- * any batch, so a leader is only advice: the topic's vnode keeps a producer's batches in order, in
- * a {@link PartitionStream} or a {@link PlainStream}.
+ * any batch, so a leader is only advice: the topic's vnode keeps a producer's batches in order.
  */
 final class MetadataResponder {
   private static final int MAX_KNOWN_TOPICS = 50_000;

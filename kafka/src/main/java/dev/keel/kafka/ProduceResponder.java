@@ -1,5 +1,6 @@
 package dev.keel.kafka;
 
+import dev.keel.client.Producer;
 import dev.keel.client.ProducerOptions;
 import dev.keel.common.Done;
 import dev.keel.common.KeelException;
@@ -66,8 +67,7 @@ final class ProduceResponder {
   private final MetadataResponder metadata;
   private final MemoryBudget.Share streamsShare;
   private final Map<StreamId, PartitionStream> streams = new HashMap<>();
-  private final PlainStreams plainStreams;
-  private final long openedAt;
+  private final Map<String, Producer> unnumbered = new HashMap<>();
   private final PartitionerCheck partitionerCheck = new PartitionerCheck();
   private CompletableFuture<?> lastBegun = CompletableFuture.completedFuture(Done.DONE);
 
@@ -75,10 +75,7 @@ final class ProduceResponder {
       ConnectionContext context,
       int maxRecordBytes,
       MetadataResponder metadata,
-      MemoryBudget streamsBudget,
-      PlainStreams plainStreams) {
-    this.plainStreams = plainStreams;
-    this.openedAt = plainStreams.takeovers();
+      MemoryBudget streamsBudget) {
     this.streamsShare = streamsBudget.share();
     this.context = context;
     this.maxRecordBytes = maxRecordBytes;
@@ -87,12 +84,10 @@ final class ProduceResponder {
 
   /** Whatever {@code acks} asks for, an acknowledgment means that a majority has flushed. */
   CompletableFuture<ProduceResponseData> produce(
-      ProduceRequestData request, String clientId, Principal caller, KafkaExchange exchange) {
+      ProduceRequestData request, Principal caller, KafkaExchange exchange) {
     ProduceResponseData response = new ProduceResponseData();
     BatchDecoder decoder = new BatchDecoder(maxRecordBytes);
     List<CompletableFuture<?>> batches = new ArrayList<>();
-    // A producer that wants no response would never learn of a refusal, and would lose the batch.
-    long plainOpenedAt = request.acks() == 0 ? Long.MAX_VALUE : openedAt;
     List<TopicProduceResponse> topics = new ArrayList<>();
     for (TopicProduceData topic : request.topicData()) {
       TopicProduceResponse topicResponse = new TopicProduceResponse().setName(topic.name());
@@ -109,16 +104,7 @@ final class ProduceResponder {
           authorize(caller, topic.name());
           DecodedBatch batch = decode(topic.name(), partition, decoder, exchange);
           caller.produceQuota().charge(batch.uncompressedBytes(), System.nanoTime());
-          CompletableFuture<Done> stored =
-              batch.isIdempotent()
-                  ? storeOnce(
-                      new StreamId(batch.producerId(), topic.name(), partition.index()),
-                      batch,
-                      caller)
-                  : plainStreams
-                      .of(context, caller.owner(), clientId, topic.name())
-                      .store(batch, plainOpenedAt, exchange);
-          batches.add(answer(topic.name(), batch, stored, result, exchange));
+          batches.add(store(topic.name(), batch, caller, result, exchange));
         } catch (ApiException refusal) {
           result
               .setErrorCode(Errors.forException(refusal).code())
@@ -136,6 +122,7 @@ final class ProduceResponder {
   /** Records that were sent carry on. */
   void close() {
     streams.values().forEach(PartitionStream::close);
+    unnumbered.values().forEach(Producer::close);
     streamsShare.release();
   }
 
@@ -172,12 +159,16 @@ final class ProduceResponder {
     return batch;
   }
 
-  private CompletableFuture<?> answer(
+  private CompletableFuture<?> store(
       String topic,
       DecodedBatch batch,
-      CompletableFuture<?> stored,
+      Principal caller,
       PartitionProduceResponse result,
       KafkaExchange exchange) {
+    CompletableFuture<?> stored =
+        batch.isIdempotent()
+            ? storeOnce(new StreamId(batch.producerId(), topic, result.index()), batch, caller)
+            : batch.sendWith(unnumberedProducerOf(topic), topic);
     return stored.exceptionally(
         thrown -> {
           Errors error = KafkaErrors.ofProduce(thrown);
@@ -214,8 +205,15 @@ final class ProduceResponder {
     return progress.acknowledged();
   }
 
+  private Producer unnumberedProducerOf(String topic) {
+    if (!unnumbered.containsKey(topic)) {
+      reserveStream();
+    }
+    return unnumbered.computeIfAbsent(topic, unused -> context.client().producer(OPTIONS));
+  }
+
   private void reserveStream() {
-    if (!streamsShare.resize((streams.size() + 1) * HEAP_BYTES_PER_STREAM)) {
+    if (!streamsShare.resize((streams.size() + unnumbered.size() + 1) * HEAP_BYTES_PER_STREAM)) {
       throw new NotEnoughReplicasException("The listener has too many producers and topics.");
     }
   }

@@ -373,8 +373,7 @@ class IdempotentProduceTest {
         new MetadataResponder(
             new ListenerDirectory(settings, Optional::empty, () -> false),
             cluster.client().admin()),
-        new MemoryBudget(1 << 20),
-        new PlainStreams(listener, 1));
+        new MemoryBudget(1 << 20));
   }
 
   private Errors answer(ProduceResponder connection, int epoch, int sequence, String... keys) {
@@ -405,11 +404,7 @@ class IdempotentProduceTest {
     request.topicData().add(new TopicProduceData().setName(TOPIC).setPartitionData(List.of(batch)));
     exchanges.add(new KafkaExchange(new MemoryBudget(1 << 20)));
     return connection
-        .produce(
-            request,
-            "feed",
-            Authenticator.disabled().authenticate(null, "test"),
-            exchanges.getLast())
+        .produce(request, Authenticator.disabled().authenticate(null, "test"), exchanges.getLast())
         .thenApply(
             response -> response.responses().iterator().next().partitionResponses().getFirst())
         .thenApply(response -> Errors.forCode(response.errorCode()));

@@ -65,15 +65,12 @@ public final class KafkaFuzzer implements Fuzzer {
             new ConnectionContext(client, Runnable::run, () -> 0),
             ClusterMap.DEFAULT_MAX_RECORD_BYTES,
             metadata,
-            budget,
-            new PlainStreams(new Address("listener", 9092), 1));
+            budget);
     var exchange = new KafkaExchange(budget);
     var sasl = new SaslSession(input.oneIn(8) ? WITH_TOKENS : Authenticator.disabled(), "fuzzer");
     if (input.oneIn(2)) {
       Principal anyone = Authenticator.disabled().authenticate(null, "fuzzer");
-      target
-          .cluster()
-          .await(produces.produce(requestWith(batchOf(input)), "fuzzer", anyone, exchange));
+      target.cluster().await(produces.produce(requestWith(batchOf(input)), anyone, exchange));
     } else {
       dispatchAll(new KafkaRequestDispatcher(sasl, metadata, produces), input, budget);
     }

@@ -77,8 +77,7 @@ class PipelinedRequestsTest {
             new ConnectionContext(client, Runnable::run, () -> 0),
             ClusterMap.DEFAULT_MAX_RECORD_BYTES,
             metadata,
-            budget,
-            new PlainStreams(new Address("listener", 9092), 1));
+            budget);
     var sasl = new SaslSession(Authenticator.disabled(), "test");
     var channel = new NioSocketChannel();
     thread.register(channel).sync();

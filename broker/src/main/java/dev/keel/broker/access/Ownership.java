@@ -8,7 +8,6 @@ import dev.keel.protocol.wire.TopicRequest.CreateTopic;
 import dev.keel.protocol.wire.TopicRequest.Locate;
 import dev.keel.protocol.wire.TopicRequest.MarkStored;
 import dev.keel.protocol.wire.TopicRequest.NoteBatch;
-import dev.keel.protocol.wire.TopicRequest.TakeName;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,9 +39,6 @@ final class Ownership {
               new MarkStored(topic, name.ownedBy(owner), claim, below, evidence);
           case NoteBatch(var topic, var name, var batch) ->
               new NoteBatch(topic, name.ownedBy(owner), batch);
-          case TakeName take ->
-              new TakeName(
-                  take.topic(), take.name().ownedBy(owner), take.listener(), take.boot(), owner);
           default -> request;
         };
     return (Request<R>) owned;

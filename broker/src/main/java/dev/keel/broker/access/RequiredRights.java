@@ -109,7 +109,6 @@ final class RequiredRights {
           new Requirement.Either(on(topic, PRODUCE), on(topic, CONSUME));
       case TopicRequest.IdentifyTopic beforeClaim -> Requirement.of(on(topic, PRODUCE));
       case TopicRequest.ClaimName claim -> Requirement.of(on(topic, PRODUCE));
-      case TopicRequest.TakeName take -> Requirement.of(on(topic, PRODUCE));
       case TopicRequest.NoteBatch note -> Requirement.of(on(topic, PRODUCE));
       case TopicRequest.MarkStored mark -> Requirement.of(on(topic, PRODUCE));
       case TopicRequest.Resolve resolve -> Requirement.of(on(topic, CONSUME));

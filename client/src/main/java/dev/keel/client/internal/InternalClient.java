@@ -20,7 +20,6 @@ import dev.keel.client.internal.group.GroupCalls;
 import dev.keel.client.internal.group.Heartbeats;
 import dev.keel.client.internal.group.KeelConsumer;
 import dev.keel.client.internal.produce.BatchNotes;
-import dev.keel.client.internal.produce.ExclusiveName;
 import dev.keel.client.internal.produce.InFlightWindows;
 import dev.keel.client.internal.produce.KeelProducer;
 import dev.keel.client.internal.produce.NameTerms;
@@ -149,11 +148,6 @@ public final class InternalClient implements KeelClient {
 
   public KeelProducer producer(ProducerOptions options, NameTerms terms) {
     return new KeelProducer(session, inFlightWindows, options, terms);
-  }
-
-  public ExclusiveName exclusiveName(
-      String topic, ProducerOptions options, @Nullable String owner) {
-    return new ExclusiveName(session, inFlightWindows, topic, options, owner);
   }
 
   public BatchNotes batchNotes(String topic, ProducerOptions options, NameTerms terms) {

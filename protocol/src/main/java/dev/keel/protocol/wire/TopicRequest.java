@@ -11,7 +11,6 @@ import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.LastNamedBatch;
 import dev.keel.protocol.segment.NameClaim;
-import dev.keel.protocol.segment.NameHolder;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.ProducerId;
@@ -225,21 +224,6 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   @Tag(263)
   record NoteBatch(TopicName topic, ProducerId name, RecentBatches.@Nullable Noted batch)
       implements TopicRequest<RecentBatches> {}
-
-  /**
-   * A Kafka listener raises a name's floor above every number that an earlier holder may use. A
-   * resend only raises it again.
-   */
-  @Tag(264)
-  record TakeName(TopicName topic, ProducerId name, int listener, long boot, @Nullable String owner)
-      implements TopicRequest<TakeName.Tenure> {
-    /** The holder has {@link NameHolder#NUMBERS_PER_TENURE} numbers, from the claim's floor. */
-    public record Tenure(TopicId topic, NameClaim claim, NameHolder holder) {}
-
-    public TakeName {
-      NameRules.requireOwner(owner);
-    }
-  }
 
   @Tag(211)
   record Resolve(TopicName topic, StartPosition start) implements TopicRequest<ResolvedStart> {}

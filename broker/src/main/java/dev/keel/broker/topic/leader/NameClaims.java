@@ -23,7 +23,6 @@ import dev.keel.protocol.segment.StoredEvidence.LastAcknowledged;
 import dev.keel.protocol.wire.TopicRequest.ClaimName;
 import dev.keel.protocol.wire.TopicRequest.MarkStored;
 import dev.keel.protocol.wire.TopicRequest.NoteBatch;
-import dev.keel.protocol.wire.TopicRequest.TakeName;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -61,13 +60,6 @@ final class NameClaims {
           .leadership()
           .propose(command, done.delegateFailure(applied -> grant(topic, request, done)));
     }
-  }
-
-  void take(Topic topic, TakeName request, Callback<TakeName.Tenure> done) {
-    var command = new TopicCommand.Take(topic.id(), request, context.loop().random().nextLong());
-    context
-        .leadership()
-        .propose(command, done.delegateFailure(applied -> grant(topic, request, done)));
   }
 
   void markStored(MarkStored request, Callback<Done> done) {
@@ -128,15 +120,6 @@ final class NameClaims {
     } else {
       var command = new TopicCommand.Note(request.topic(), request.name(), request.batch());
       context.leadership().propose(command, done.delegateFailure(applied -> answer.run()));
-    }
-  }
-
-  private static void grant(Topic topic, TakeName request, Callback<TakeName.Tenure> done) {
-    NamedProducer named = topic.producers().named(request.name());
-    if (named == null || named.holder() == null || named.holder().boot() != request.boot()) {
-      done.refuse(ErrorCode.UNAVAILABLE, "Another listener has just taken the producer's name.");
-    } else {
-      done.ok(new TakeName.Tenure(topic.id(), named.claim(), named.holder()));
     }
   }
 

@@ -310,8 +310,6 @@ public final class TopicLeader {
                   identify.replyTo(done).ok(new TopicRequest.IdentifyTopic.Identity(topic.id())));
       case TopicRequest.ClaimName claim ->
           withTopic(claim.topic(), done, topic -> names.claim(topic, claim, claim.replyTo(done)));
-      case TopicRequest.TakeName take ->
-          withTopic(take.topic(), done, topic -> names.take(topic, take, take.replyTo(done)));
       case TopicRequest.NoteBatch note ->
           withTopic(note.topic(), done, topic -> names.note(topic, note, note.replyTo(done)));
       case TopicRequest.MarkStored mark -> names.markStored(mark, mark.replyTo(done));

@@ -3,7 +3,6 @@ package dev.keel.broker.topic.producers;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.NameClaim;
-import dev.keel.protocol.segment.NameHolder;
 import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.RecentBatches;
@@ -18,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param usedByMillis a time by which the name had last been used, or {@link ProducerTable#UNDATED}
  * @param recent only Kafka's producers have any
  * @param owner a hash of the owner whose share it takes, or 0
- * @param holder only for the name of a Kafka producer without idempotence
  */
 public record NamedProducer(
     ProducerId name,
@@ -30,24 +28,13 @@ public record NamedProducer(
     long usedByMillis,
     boolean outlivesTopic,
     @Nullable RecentBatches recent,
-    long owner,
-    @Nullable NameHolder holder) {
+    long owner) {
   private static final long UNCLAIMED = 0;
 
   /** A name that was found in batches, which do not say on what terms it had been claimed. */
   static NamedProducer unclaimed(ProducerId name, long floor) {
     return new NamedProducer(
-        name,
-        UNCLAIMED,
-        floor,
-        0,
-        floor,
-        StepFunction.NONE,
-        ProducerTable.UNDATED,
-        false,
-        null,
-        0,
-        null);
+        name, UNCLAIMED, floor, 0, floor, StepFunction.NONE, ProducerTable.UNDATED, false, null, 0);
   }
 
   static NamedProducer of(ClaimName claim, long incarnation) {
@@ -61,8 +48,7 @@ public record NamedProducer(
         ProducerTable.UNDATED,
         claim.rules().outlivesTopic(),
         null,
-        ownerOf(claim),
-        null);
+        ownerOf(claim));
   }
 
   static long ownerOf(ClaimName claim) {
@@ -95,17 +81,7 @@ public record NamedProducer(
     long raised = Math.max(next, sequence);
     StepFunction left = ahead.map(last -> last < raised ? StepFunction.ABSENT : last);
     return new NamedProducer(
-        name,
-        incarnation,
-        floor,
-        losses,
-        raised,
-        left,
-        usedByMillis,
-        outlivesTopic,
-        recent,
-        owner,
-        holder);
+        name, incarnation, floor, losses, raised, left, usedByMillis, outlivesTopic, recent, owner);
   }
 
   /**
@@ -123,8 +99,7 @@ public record NamedProducer(
         usedByMillis,
         outlivesTopic,
         recent,
-        owner,
-        holder);
+        owner);
   }
 
   /**
@@ -134,57 +109,13 @@ public record NamedProducer(
   NamedProducer afterLoss() {
     int counted = outlivesTopic ? losses : losses + 1;
     return new NamedProducer(
-        name,
-        incarnation,
-        next,
-        counted,
-        next,
-        ahead,
-        usedByMillis,
-        outlivesTopic,
-        recent,
-        owner,
-        holder);
+        name, incarnation, next, counted, next, ahead, usedByMillis, outlivesTopic, recent, owner);
   }
 
   NamedProducer sealed(KeyRange keys, long last) {
     StepFunction raised = last < next ? ahead : ahead.max(StepFunction.over(keys, last));
     return new NamedProducer(
-        name,
-        incarnation,
-        floor,
-        losses,
-        next,
-        raised,
-        usedByMillis,
-        outlivesTopic,
-        recent,
-        owner,
-        holder);
-  }
-
-  NamedProducer takenBy(int listener, long boot) {
-    long first = next + NameHolder.NUMBERS_PER_TENURE;
-    long takeover = 0;
-    if (holder != null && holder.listener() != listener) {
-      takeover = first;
-    } else if (holder != null && holder.boot() == boot) {
-      takeover = holder.takeover();
-    }
-    var taker = new NameHolder(listener, boot, takeover);
-    return new NamedProducer(
-            name,
-            incarnation,
-            floor,
-            losses,
-            next,
-            ahead,
-            usedByMillis,
-            outlivesTopic,
-            recent,
-            owner,
-            taker)
-        .skippedTo(first);
+        name, incarnation, floor, losses, next, raised, usedByMillis, outlivesTopic, recent, owner);
   }
 
   public RecentBatches recentBatches() {
@@ -201,31 +132,11 @@ public record NamedProducer(
 
   private NamedProducer with(RecentBatches notes) {
     return new NamedProducer(
-        name,
-        incarnation,
-        floor,
-        losses,
-        next,
-        ahead,
-        usedByMillis,
-        outlivesTopic,
-        notes,
-        owner,
-        holder);
+        name, incarnation, floor, losses, next, ahead, usedByMillis, outlivesTopic, notes, owner);
   }
 
   NamedProducer dated(long millis) {
     return new NamedProducer(
-        name,
-        incarnation,
-        floor,
-        losses,
-        next,
-        ahead,
-        millis,
-        outlivesTopic,
-        recent,
-        owner,
-        holder);
+        name, incarnation, floor, losses, next, ahead, millis, outlivesTopic, recent, owner);
   }
 }

@@ -9,12 +9,10 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.NameClaim;
-import dev.keel.protocol.segment.NameHolder;
 import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.RecentBatches;
 import dev.keel.protocol.wire.TopicRequest.ClaimName;
-import dev.keel.protocol.wire.TopicRequest.TakeName;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -130,15 +128,6 @@ public final class ProducerTable {
     } else {
       use(claim.first() > known.next() ? known.skippedTo(claim.first()) : known);
     }
-    return Result.ok(Done.DONE);
-  }
-
-  public Result<Done> take(TakeName request) {
-    NamedProducer known = names.get(request.name());
-    if (known == null || known.next() > Long.MAX_VALUE / 2 - NameHolder.NUMBERS_PER_TENURE) {
-      return Result.refused(ErrorCode.CONFLICT, "The producer's name has no numbers left.");
-    }
-    use(known.takenBy(request.listener(), request.boot()));
     return Result.ok(Done.DONE);
   }
 

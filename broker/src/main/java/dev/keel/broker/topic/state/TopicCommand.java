@@ -98,11 +98,6 @@ public sealed interface TopicCommand {
   record Claim(TopicId topic, TopicRequest.ClaimName request, long incarnation)
       implements TopicCommand {}
 
-  /** The {@code incarnation} is used if the name is new. */
-  @Tag(47)
-  record Take(TopicId topic, TopicRequest.TakeName request, long incarnation)
-      implements TopicCommand {}
-
   /** These names may have sent up to these numbers. */
   @Tag(48)
   record RaiseFloors(TopicName name, TopicId topic, Map<ProducerId, Long> lastSequences)

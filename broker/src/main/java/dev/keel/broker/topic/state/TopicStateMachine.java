@@ -200,8 +200,6 @@ public final class TopicStateMachine {
       case TopicCommand.ReplaceFollower replaceFollower -> replaceFollower(replaceFollower);
       case TopicCommand.Claim claim ->
           find(claim.request().topic(), claim.topic()).then(topic -> producers.claim(topic, claim));
-      case TopicCommand.Take take ->
-          find(take.request().topic(), take.topic()).then(topic -> producers.take(topic, take));
       case TopicCommand.RaiseFloors(var name, var id, var lastSequences) ->
           find(name, id).then(topic -> producers.raiseFloors(topic, lastSequences));
       case TopicCommand.Mark(var mark) -> producers.mark(mark);

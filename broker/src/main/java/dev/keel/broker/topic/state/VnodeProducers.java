@@ -1,7 +1,6 @@
 package dev.keel.broker.topic.state;
 
 import dev.keel.broker.clock.MajorityTime;
-import dev.keel.broker.topic.producers.NamedProducer;
 import dev.keel.broker.topic.producers.ProducerBudget;
 import dev.keel.broker.topic.producers.ProducerTable;
 import dev.keel.common.Done;
@@ -9,11 +8,8 @@ import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.ProducerId;
-import dev.keel.protocol.segment.SequenceRules;
 import dev.keel.protocol.topic.TopicName;
-import dev.keel.protocol.wire.TopicRequest.ClaimName;
 import dev.keel.protocol.wire.TopicRequest.MarkStored;
-import dev.keel.protocol.wire.TopicRequest.TakeName;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,21 +43,6 @@ public final class VnodeProducers {
           "The topic remembers as many named producers as it can: use one of them, or wait until some have been silent for a day.");
     }
     return table.claim(claim.request(), claim.incarnation());
-  }
-
-  /** A new name begins at a random number, which no holder of a forgotten one has used. */
-  Result<Done> take(Topic topic, TopicCommand.Take take) {
-    TakeName request = take.request();
-    NamedProducer known = topic.producers().named(request.name());
-    if (known != null && known.isClaimed()) {
-      return topic.producers().take(request);
-    }
-    long first = known != null ? known.next() : 1 + (take.incarnation() >>> 4);
-    var claim =
-        new ClaimName(
-            request.topic(), request.name(), first, SequenceRules.DEFAULT, request.owner());
-    return claim(topic, new TopicCommand.Claim(take.topic(), claim, take.incarnation()))
-        .then(claimed -> topic.producers().take(request));
   }
 
   Result<Done> raiseFloors(Topic topic, Map<ProducerId, Long> lastSequences) {

@@ -190,7 +190,6 @@ class KeelProtocolAccessTest {
         row(
             new TopicRequest.MarkStored(TOPIC, new ProducerId(2), new NameClaim(0, 1, 0), 1),
             topic(PRODUCE)),
-        row(new TopicRequest.TakeName(TOPIC, new ProducerId(3), 1, 1, null), topic(PRODUCE)),
         row(new TopicRequest.NoteBatch(TOPIC, new ProducerId(2), null), topic(PRODUCE)),
         row(new TopicRequest.Resolve(TOPIC, StartPosition.EARLIEST), topic(CONSUME)),
         row(new TopicRequest.SkipMissing(TOPIC, StepFunction.ZERO), topic(CONSUME)),
