@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.keel.broker.clock.TimestampClock;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.cluster.BrokerLiveness;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
@@ -46,6 +47,7 @@ public final class SegmentWriters implements ConnectionPool.Listener {
   private final AnnouncementTimer announcementTimer;
   private final TimestampClock clock;
   private final DataLoopStalls stalls;
+  private Map<DiskId, BrokerLiveness> liveness = Map.of();
   private long uncommittedBytes;
 
   public SegmentWriters(DataContext context) {
@@ -151,6 +153,7 @@ public final class SegmentWriters implements ConnectionPool.Listener {
 
   public void update(ClusterView view) {
     shedder.update(view);
+    liveness = view.liveness();
   }
 
   /** The load to gossip. */
@@ -158,9 +161,15 @@ public final class SegmentWriters implements ConnectionPool.Listener {
     return shedder.announcedLoad();
   }
 
-  /** When two followers are overdue and none is prompt, the likely cause is this broker's link. */
+  /**
+   * When two followers are overdue and none is prompt, the likely cause is this broker's link,
+   * unless they call themselves slow.
+   */
   public boolean isNetworkSlow() {
-    return replicators.values().stream().filter(Replicator::isOverdue).count() >= 2
+    return replicators.entrySet().stream()
+                .filter(each -> each.getValue().isOverdue() && !isSlow(each.getKey()))
+                .count()
+            >= 2
         && replicators.values().stream().noneMatch(Replicator::hasBeenPromptLately);
   }
 
@@ -259,6 +268,11 @@ public final class SegmentWriters implements ConnectionPool.Listener {
 
   void remove(SegmentWriter writer) {
     writing.remove(writer.segment().id());
+  }
+
+  private boolean isSlow(DiskId disk) {
+    BrokerLiveness seen = liveness.get(disk);
+    return seen != null && seen.condition().slow();
   }
 
   private void abandonAll(Predicate<SegmentWriter> test) {

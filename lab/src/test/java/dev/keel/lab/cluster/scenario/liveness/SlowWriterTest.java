@@ -44,6 +44,25 @@ class SlowWriterTest {
     assertThat(cluster.writerOf(TOPIC)).isEqualTo(writer);
   }
 
+  /** Their writer is held up too, but a third slow broker would make slowness seem widespread. */
+  @Test
+  void twoSlowDisksOfSevenAreDegradedThoughTheyFollowOneWriter() {
+    SimCluster seven = new SimCluster(1, 7, StorageSettings.SMALL);
+    var followers = seven.createTopic(TOPIC).ranges().getFirst().placement().followers();
+    Producer feed = seven.client().producer();
+    seven.publish(TOPIC, "a1");
+    Duration flush = Duration.ofMillis(1500);
+    followers.forEach(disk -> seven.withDisk(disk).machine().drive().setUsualFlush(flush, flush));
+
+    for (int i = 0; i < 600; i++) {
+      sends.add(feed.send(TOPIC, "a", "a2"));
+      seven.runFor(Duration.ofMillis(50));
+    }
+
+    assertThat(seven.describe(TOPIC).ranges().getFirst().placement().replicas())
+        .doesNotContainAnyElementsOf(followers);
+  }
+
   /** The late answer has doubled the time for which it may be silent. */
   @Test
   void oneThatFreezesAfterALateAnswerIsStillReplacedWithinTwoSeconds() {
