@@ -31,7 +31,7 @@ public interface AsyncHandler {
     try {
       handler.handle(record);
       attempt.complete(Done.DONE);
-    } catch (Exception | Error thrown) {
+    } catch (Throwable thrown) {
       attempt.completeExceptionally(thrown);
     }
   }

@@ -38,7 +38,7 @@ public record DeadLetterSender(
   private static String describe(Throwable thrown) {
     try {
       return requireNonNull(thrown.toString());
-    } catch (RuntimeException | Error unprintable) {
+    } catch (Throwable unprintable) {
       return thrown.getClass().getName();
     }
   }

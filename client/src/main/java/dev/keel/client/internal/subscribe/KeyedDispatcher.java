@@ -174,7 +174,7 @@ final class KeyedDispatcher {
     String failed = "Attempt {} at record {} of {} failed";
     try {
       LOG.warn(failed + ".", attempt, record.id(), record.topic(), thrown);
-    } catch (RuntimeException | Error unprintable) {
+    } catch (Throwable unprintable) {
       LOG.warn(failed + " with a {}.", attempt, record.id(), record.topic(), thrown.getClass());
     }
   }
