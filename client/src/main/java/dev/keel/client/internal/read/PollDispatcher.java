@@ -273,6 +273,8 @@ public final class PollDispatcher {
       fetchBuffer.replace(
           new TopicFetcher(session, streams, this, old.topic(), old.id(), old.consumedPosition()));
     }
+    // The next poll waits for its batch, as a first one does. Or that too could be dropped unseen.
+    onceCaughtUp = false;
     resumesAtPoll = poll == null;
     if (!resumesAtPoll) {
       resume();

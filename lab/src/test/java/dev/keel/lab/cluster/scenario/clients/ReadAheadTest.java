@@ -107,6 +107,26 @@ class ReadAheadTest {
         .isEqualTo(400);
   }
 
+  @Test
+  void evenIfTheyPollInTurnWithNoWait() {
+    cluster.createTopic("charts");
+    List<Reader> crowd =
+        Stream.generate(() -> cluster.await(gateway.keel().read("charts", Start.EARLIEST)))
+            .limit(400)
+            .toList();
+    crowd.forEach(reader -> cluster.await(reader.poll(1, Duration.ZERO)));
+    cluster.publish("charts", "a" + Incompressible.text(2 * RECORD_BYTES));
+    cluster.runFor(Duration.ofSeconds(1));
+    int read = 0;
+
+    for (int poll = 0; poll < 3 * crowd.size(); poll++) {
+      read += cluster.await(crowd.get(poll % crowd.size()).poll(1, Duration.ZERO)).records().size();
+      cluster.runFor(Duration.ofMillis(15));
+    }
+
+    assertThat(read).isEqualTo(crowd.size());
+  }
+
   private void cutOff() {
     var brokers = cluster.brokers().stream().map(SimBroker::machine).toList();
     cluster.world().partition(List.of(gateway.machine()), brokers);
