@@ -1,6 +1,7 @@
 # 213. While every disk takes about half a second for an fsync, the vnodes keep no leader
 
 **Showed:** on the simulator, with three brokers that had just restarted. With fsyncs of 0.2 to 0.4 s a record took 31 s or more, and with 0.4 to 0.8 s none was stored in a minute. At 0.1 to 0.2 s there were already about 50 needless elections in two minutes. Nothing is lost.
+On real brokers it also showed with two disks of three at 1.5 s, with one such disk and another broker down, and with two at 0.25 s under 40 MB/s.
 
 **Found by:** a developer, while fixing 183.
 
