@@ -169,7 +169,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [163](bugs/163-equal-record-refused-for-ever.md) | A Kafka producer that sent an equal record after a failure was refused for ever | fixed |
 | [164](bugs/164-gate-behind-the-fair-queue.md) | With four to nine brokers, groups' requests escaped the fair queue | fixed |
 | [165](bugs/165-roster-names-topics.md) | Any token could read the names of the topics in `--kafka-partitions` | fixed |
-| [166](bugs/166-change-of-leader-reorders.md) | A change of leader reorders a Kafka producer without idempotence, though nothing is retried | fixed |
+| [166](bugs/166-change-of-leader-reorders.md) | A change of leader reorders a Kafka producer without idempotence, though nothing is retried | **open** |
 | [167](bugs/167-recovery-below-live-cursors.md) | A vnode's recovery could go on below live cursors, so a group skipped new records | fixed |
 | [168](bugs/168-segment-cut-off-through-a-recovery.md) | Replicas that were cut off through a vnode's recovery acknowledged records that were lost | fixed |
 | [169](bugs/169-tail-takes-lost-ids.md) | A recovery gave a failed writer's unacknowledged records the ids of others | fixed |
@@ -217,6 +217,11 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [215](bugs/215-paused-streams-starve.md) | A few slow groups on a gateway kept other groups from some of their keys | fixed |
 | [216](bugs/216-more-unprintable-exceptions.md) | Two more kinds of unprintable exception stopped the Java client | fixed |
 | [220](bugs/220-one-cut-in-a-row.md) | With ten brokers or more, one cut link could stop a bare majority | fixed |
+| [222](bugs/222-acks-0-producer-locks-others-out.md) | After a broker's restart, a Kafka producer with `acks=0` locked out the topic's other producers | fixed |
+| [223](bugs/223-new-producer-refused-on-a-healthy-cluster.md) | A new Kafka producer on a healthy cluster had its first record refused | fixed |
+| [226](bugs/226-two-slow-disks-keep-their-work.md) | Two slow disks of seven kept their work for good | fixed |
+| [227](bugs/227-dropped-read-ahead-livelock.md) | A crowd of members that polled with no wait never got another record | fixed |
+| [228](bugs/228-plain-throwables.md) | A handler that threw a plain `Throwable` hung its key | fixed |
 
 ## Before the numbered list
 
