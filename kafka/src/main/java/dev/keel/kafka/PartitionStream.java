@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * epoch, though some may be stored. So each batch's last record is noted in the vnode before any is
  * sent. What a producer renumbers is the end of what it had sent, so a new epoch's first batch has
  * a noted record if it repeats any. It then fails for good. To keep that rare, a batch is begun
- * only if it is likely to succeed. The note also keeps its numbers from any other batch.
+ * only if it is likely to succeed. The note also keeps its numbers from any other batch, until the
+ * vnode restarts the name because the producer has given that batch up.
  */
 final class PartitionStream {
   /** {@code begun} completes, and never fails, once the batch has been sent or refused. */
@@ -160,11 +161,8 @@ final class PartitionStream {
       ProducerOptions options = ProduceResponder.OPTIONS.named(name, first);
       // Kafka's requests cannot say which topic of this name they were first sent to.
       NameTerms terms = new NameTerms(owner, new SequenceRules(beginsEpoch, null, true));
-      current =
-          new Run(
-              context.client().producer(options, terms),
-              context.client().batchNotes(topic, options, terms),
-              first);
+      BatchNotes notes = context.client().batchNotes(topic, options, terms);
+      current = new Run(context.client().producer(options, notes.producerTerms()), notes, first);
       run = current;
     } else if (current == null || first != current.nextSequence) {
       // The batches between may have gone through another listener. The producer must reconnect,

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.ProducerOptions;
 import dev.keel.client.Start;
+import dev.keel.client.internal.InternalClient;
 import dev.keel.client.internal.produce.NameTerms;
 import dev.keel.common.Bytes;
 import dev.keel.common.TopicSettings;
 import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.disks.Backup;
 import dev.keel.lab.cluster.scenario.recovery.DoomedVnode;
@@ -278,6 +280,46 @@ class IdempotentProduceTest {
     assertThat(answer(connect(), 0, 0, "b")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
   }
 
+  /** KafkaJS gives a batch up when its retries run out. If it has not, the batch comes again. */
+  @Test
+  void theNumbersOfABatchThatIsGivenUpGoToTheNext() {
+    cluster.createTopic(TOPIC);
+    answer(connect(), 0, 0, "a", "b");
+
+    insistOn(0, "c");
+    assertThat(answer(connect(), 0, 0, "c")).isEqualTo(Errors.NONE);
+    assertThat(answer(connect(), 0, 0, "c")).as("a resend").isEqualTo(Errors.NONE);
+    assertThat(answer(connect(), 0, 1, "a", "b")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    assertThat(answer(connect(), 0, 1, "d")).isEqualTo(Errors.NONE);
+
+    assertThat(stored()).containsExactlyInAnyOrder("a", "b", "c", "d");
+  }
+
+  /** The batch's listener stalls at each step of its way in turn. */
+  @Test
+  void andThatBatchCannotTakeThemBack() {
+    cluster.createTopic(TOPIC);
+    SimClient slow = cluster.newClient();
+    for (int number = 0; number < 30; number++) {
+      var late = send(connect(LISTENER, slow.keel()), 0, number, "late" + number);
+      cluster.runFor(Duration.ofNanos(300_000L * number));
+      slow.machine().pause();
+      cluster.runFor(Duration.ofSeconds(1));
+      insistOn(number, "next" + number);
+      slow.machine().resume();
+      cluster.await(late);
+
+      assertThat(answer(connect(), 0, number, "next" + number)).isEqualTo(Errors.NONE);
+      assertThat(stored()).containsOnlyOnce("next" + number);
+    }
+  }
+
+  private void insistOn(int sequence, String key) {
+    answer(connect(), 0, sequence, key);
+    cluster.runFor(Duration.ofSeconds(11));
+    answer(connect(), 0, sequence, key);
+  }
+
   /** The application sets its own timestamps, and sends again each record that has failed. */
   @Test
   void anEqualRecordIsNotTakenForARepeatForEver() {
@@ -365,10 +407,13 @@ class IdempotentProduceTest {
   }
 
   private ProduceResponder connect(Address listener) {
+    return connect(listener, cluster.client());
+  }
+
+  private ProduceResponder connect(Address listener, InternalClient client) {
     var settings = new KafkaListenerSettings(listener, listener, List.of(LISTENER), Map.of());
     return new ProduceResponder(
-        new ConnectionContext(
-            cluster.client(), Runnable::run, () -> cluster.world().now().toNanos()),
+        new ConnectionContext(client, Runnable::run, () -> cluster.world().now().toNanos()),
         ClusterMap.DEFAULT_MAX_RECORD_BYTES,
         new MetadataResponder(
             new ListenerDirectory(settings, Optional::empty, () -> false),

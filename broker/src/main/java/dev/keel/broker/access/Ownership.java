@@ -37,8 +37,8 @@ final class Ownership {
           case Join join -> join.by(owner);
           case MarkStored(var topic, var name, var claim, long below, var evidence) ->
               new MarkStored(topic, name.ownedBy(owner), claim, below, evidence);
-          case NoteBatch(var topic, var name, var batch) ->
-              new NoteBatch(topic, name.ownedBy(owner), batch);
+          case NoteBatch(var topic, var name, var batch, long incarnation) ->
+              new NoteBatch(topic, name.ownedBy(owner), batch, incarnation);
           default -> request;
         };
     return (Request<R>) owned;

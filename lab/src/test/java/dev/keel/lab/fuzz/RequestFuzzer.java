@@ -128,7 +128,8 @@ final class RequestFuzzer implements Fuzzer {
       cluster.await(named.send(FuzzedCluster.TOPIC, "a", "value"));
       ProducerId name = ProducerId.named("feed");
       values.learn(
-          new TopicRequest.NoteBatch(topic.name(), name, new RecentBatches.Noted(2, 2, 0, 0, 1)));
+          new TopicRequest.NoteBatch(
+              topic.name(), name, new RecentBatches.Noted(2, 2, 0, 0, 1), 0));
       values.learn(
           new TopicRequest.FindResent(
               topic.name(), topic.id(), Map.of(name, 1L), StepFunction.ZERO, Long.MAX_VALUE));

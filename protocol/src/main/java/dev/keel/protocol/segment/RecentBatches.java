@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param batches the highest numbers first
  * @param incomplete whether later ones may have been lost with the vnode, and none is noted since
+ * @param abandoned the {@link Noted#contents} of the batches from before the name was restarted
  */
-public record RecentBatches(List<Noted> batches, boolean incomplete) {
+public record RecentBatches(List<Noted> batches, boolean incomplete, List<Long> abandoned) {
   /**
    * One batch.
    *
@@ -39,10 +40,11 @@ public record RecentBatches(List<Noted> batches, boolean incomplete) {
     }
   }
 
-  public static final RecentBatches NONE = new RecentBatches(List.of(), false);
+  public static final RecentBatches NONE = new RecentBatches(List.of(), false, List.of());
 
   private static final int PER_LISTENER = 5;
   private static final int MAX_LISTENERS = 3;
+  private static final int MAX_ABANDONED = PER_LISTENER * (MAX_LISTENERS + 1);
   private static final int SEVERAL_LISTENERS = -1;
 
   /** Any other batch that shares numbers with {@code added} must have been refused. */
@@ -61,7 +63,30 @@ public record RecentBatches(List<Noted> batches, boolean incomplete) {
                 kept.add(batch);
               }
             });
-    return new RecentBatches(List.copyOf(kept), false);
+    return new RecentBatches(List.copyOf(kept), false, abandoned);
+  }
+
+  public RecentBatches asIncomplete() {
+    return new RecentBatches(batches, true, abandoned);
+  }
+
+  /** Frees all the numbers, and remembers only what the batches held. */
+  public RecentBatches allAbandoned() {
+    Stream<Long> all = Stream.concat(batches.stream().map(Noted::contents), abandoned.stream());
+    return new RecentBatches(List.of(), incomplete, all.distinct().limit(MAX_ABANDONED).toList());
+  }
+
+  public RecentBatches withoutAbandoned(long contents) {
+    return new RecentBatches(
+        batches, incomplete, abandoned.stream().filter(each -> each != contents).toList());
+  }
+
+  /** The batch of other records that begins at the same number. */
+  public @Nullable Noted rivalOf(Noted batch) {
+    Noted earlier = sharingNumbersWith(batch);
+    return earlier != null && earlier.first() == batch.first() && !earlier.isSameAs(batch)
+        ? earlier
+        : null;
   }
 
   /** The earliest, if there are several. */

@@ -218,11 +218,12 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
 
   /**
    * A Kafka listener is about to store this batch, or only asks. It fails with {@code CONFLICT}
-   * below the name's floor, and with {@code BAD_REQUEST} if the name is not known. It fails too if
-   * other records may have had these numbers.
+   * below the name's floor, and with {@code BAD_REQUEST} if the name is not known in this
+   * incarnation. It fails too if other records may have had these numbers.
    */
   @Tag(263)
-  record NoteBatch(TopicName topic, ProducerId name, RecentBatches.@Nullable Noted batch)
+  record NoteBatch(
+      TopicName topic, ProducerId name, RecentBatches.@Nullable Noted batch, long incarnation)
       implements TopicRequest<RecentBatches> {}
 
   @Tag(211)

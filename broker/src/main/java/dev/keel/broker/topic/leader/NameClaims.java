@@ -37,6 +37,7 @@ final class NameClaims {
   private final TopicContext context;
   private final SegmentOpener opener;
   private final LastingGaps gaps = new LastingGaps();
+  private final AbandonedBatches abandoned = new AbandonedBatches();
   private final LastingRepeats repeats = new LastingRepeats();
 
   NameClaims(TopicContext context, SegmentOpener opener) {
@@ -118,7 +119,12 @@ final class NameClaims {
     } else if (request.batch() == null) {
       answer.run();
     } else {
-      var command = new TopicCommand.Note(request.topic(), request.name(), request.batch());
+      boolean restart =
+          named != null
+              && abandoned.isBlockedByOne(
+                  request.topic(), named, request.batch(), context.loop().nanoTime());
+      var command =
+          new TopicCommand.Note(request, restart ? context.loop().random().nextLong() : null);
       context.leadership().propose(command, done.delegateFailure(applied -> answer.run()));
     }
   }

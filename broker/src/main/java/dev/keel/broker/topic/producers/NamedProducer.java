@@ -127,10 +127,25 @@ public record NamedProducer(
   }
 
   NamedProducer withIncompleteNotes() {
-    return outlivesTopic ? with(new RecentBatches(recentBatches().batches(), true)) : this;
+    return outlivesTopic ? with(recentBatches().asIncomplete()) : this;
   }
 
-  private NamedProducer with(RecentBatches notes) {
+  /** No writer has seen the numbers of the new incarnation, which begin at {@code first}. */
+  NamedProducer restarted(long successor, long first) {
+    return new NamedProducer(
+        name,
+        successor,
+        first,
+        losses,
+        first,
+        StepFunction.NONE,
+        ProducerTable.UNDATED,
+        outlivesTopic,
+        recentBatches().allAbandoned(),
+        owner);
+  }
+
+  NamedProducer with(RecentBatches notes) {
     return new NamedProducer(
         name, incarnation, floor, losses, next, ahead, usedByMillis, outlivesTopic, notes, owner);
   }

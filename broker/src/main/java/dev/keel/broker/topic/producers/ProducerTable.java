@@ -13,6 +13,7 @@ import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.RecentBatches;
 import dev.keel.protocol.wire.TopicRequest.ClaimName;
+import dev.keel.protocol.wire.TopicRequest.NoteBatch;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +66,11 @@ public final class ProducerTable {
       Failure.unknown(
           ErrorCode.CONFLICT,
           "The producer has used these numbers before, and not for this batch among its last five.");
+
+  private static final Failure ABANDONED =
+      Failure.unknown(
+          ErrorCode.CONFLICT,
+          "The producer has sent this batch before, under other numbers, and it may be stored.");
 
   private static final Failure UNCLAIMED =
       Failure.refused(ErrorCode.BAD_REQUEST, "No Kafka producer has claimed that name.");
@@ -146,19 +153,35 @@ public final class ProducerTable {
     return known == null ? Result.failed(UNCLAIMED) : Result.ok(known.recentBatches());
   }
 
-  /** A new epoch raises the floor before it reads the notes, so it misses no batch of the last. */
-  public Result<Done> note(ProducerId name, RecentBatches.Noted batch) {
-    NamedProducer known = names.get(name);
-    if (known == null || !known.outlivesTopic()) {
+  /**
+   * A new epoch raises the floor before it reads the notes, so it misses no batch of the last.
+   *
+   * @param successor the name's next incarnation, if a batch that has these numbers is to lose them
+   */
+  public Result<Done> note(NoteBatch request, @Nullable Long successor) {
+    RecentBatches.Noted batch = Objects.requireNonNull(request.batch());
+    NamedProducer known = names.get(request.name());
+    if (known == null || !known.outlivesTopic() || known.incarnation() != request.incarnation()) {
       return Result.failed(UNCLAIMED);
     } else if (batch.last() < known.floor()) {
       return Result.failed(NameClaim.NUMBER_PASSED);
     }
     // The writers compare only numbers, and would call other records duplicates.
-    RecentBatches.Noted earlier = known.recentBatches().sharingNumbersWith(batch);
+    RecentBatches recent = known.recentBatches();
+    if (recent.rivalOf(batch) != null) {
+      if (successor != null && known.floor() <= batch.first() && batch.first() <= known.next()) {
+        remove(known);
+        add(known.restarted(successor, batch.first()));
+      }
+      return Result.failed(NUMBERS_TAKEN);
+    }
+    RecentBatches.Noted earlier = recent.sharingNumbersWith(batch);
     if (earlier == null ? batch.first() < known.next() : !earlier.isSameAs(batch)) {
-      return Result.failed(
-          earlier != null && earlier.first() == batch.first() ? NUMBERS_TAKEN : NUMBERS_USED);
+      return Result.failed(NUMBERS_USED);
+    } else if (recent.abandoned().contains(batch.contents())) {
+      // The producer does not retry after this, so an equal batch that comes later is a new one.
+      use(known.with(recent.withoutAbandoned(batch.contents())));
+      return Result.failed(ABANDONED);
     }
     use(known.noting(batch));
     return Result.ok(Done.DONE);

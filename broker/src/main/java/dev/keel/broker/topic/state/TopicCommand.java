@@ -8,7 +8,6 @@ import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.ProducerId;
-import dev.keel.protocol.segment.RecentBatches;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.OrphanedTail;
@@ -106,9 +105,9 @@ public sealed interface TopicCommand {
   @Tag(41)
   record Mark(TopicRequest.MarkStored request) implements TopicCommand {}
 
+  /** With a {@code successor}, the name restarts if another batch has these numbers. */
   @Tag(43)
-  record Note(TopicName topic, ProducerId name, RecentBatches.Noted batch)
-      implements TopicCommand {}
+  record Note(TopicRequest.NoteBatch request, @Nullable Long successor) implements TopicCommand {}
 
   /** Dates the topics' producers by a reading of the majority's clocks, and expires idle ones. */
   @Tag(42)

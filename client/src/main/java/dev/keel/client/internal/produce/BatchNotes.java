@@ -23,6 +23,7 @@ public final class BatchNotes {
   private final ProducerOptions options;
   private final NameTerms terms;
   private final ProducerId name;
+  private volatile long incarnation;
 
   public BatchNotes(ClientSession session, String topic, ProducerOptions options, NameTerms terms) {
     this.session = session;
@@ -34,13 +35,23 @@ public final class BatchNotes {
 
   /** It comes first. If it skips numbers, no batch that ends among those can be noted any more. */
   public CompletableFuture<NameClaim> claim() {
-    return call(
-        new ClaimName(topic, name, onWire(options.firstSequence()), terms.rules(), terms.owner()));
+    return call(new ClaimName(
+            topic, name, onWire(options.firstSequence()), terms.rules(), terms.owner()))
+        .thenApply(
+            granted -> {
+              incarnation = granted.incarnation();
+              return granted;
+            });
+  }
+
+  /** For the producer that sends the noted batches: in another incarnation they have no notes. */
+  public NameTerms producerTerms() {
+    return new NameTerms(terms.owner(), terms.rules(), claim -> claim.incarnation() == incarnation);
   }
 
   /** Whether one of these records ended a batch before the producer's first number. */
   public CompletableFuture<Boolean> hasNotedAnyOf(List<Long> fingerprints) {
-    return call(new NoteBatch(topic, name, null))
+    return call(new NoteBatch(topic, name, null, incarnation))
         .thenApply(recent -> recent.endsWithAnyOf(fingerprints, onWire(options.firstSequence())));
   }
 
@@ -49,7 +60,7 @@ public final class BatchNotes {
       long first, long last, long fingerprint, long contents, int listener) {
     var batch =
         new RecentBatches.Noted(onWire(first), onWire(last), fingerprint, contents, listener);
-    return call(new NoteBatch(topic, name, batch));
+    return call(new NoteBatch(topic, name, batch, incarnation));
   }
 
   private <R> CompletableFuture<R> call(TopicRequest<R> request) {

@@ -21,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,11 +42,15 @@ final class NamedSequence {
   private static final Failure RESTORED =
       Failure.refused(ErrorCode.CONFLICT, "The cluster has been restored from a backup.");
 
+  private static final Failure RESTARTED =
+      Failure.refused(ErrorCode.BAD_REQUEST, "The producer's name has begun anew.");
+
   private final ClientSession session;
   private final TopicName topic;
   private final ProducerId name;
   private final SequenceRules rules;
   private final @Nullable String owner;
+  private final Predicate<NameClaim> usable;
   private final Runnable onForgotten;
 
   /** From the first record that is not acknowledged, in order. */
@@ -73,6 +78,7 @@ final class NamedSequence {
     this.storedBelow = first;
     this.rules = terms.rules();
     this.owner = terms.owner();
+    this.usable = terms.usable();
     this.onForgotten = onForgotten;
   }
 
@@ -129,6 +135,10 @@ final class NamedSequence {
         limit,
         done.delegateFailure(
             granted -> {
+              if (!usable.test(granted)) {
+                done.fail(RESTARTED);
+                return;
+              }
               claim = granted;
               restoresAtClaim = session.restores();
               reportedBelow = first;

@@ -190,7 +190,7 @@ class KeelProtocolAccessTest {
         row(
             new TopicRequest.MarkStored(TOPIC, new ProducerId(2), new NameClaim(0, 1, 0), 1),
             topic(PRODUCE)),
-        row(new TopicRequest.NoteBatch(TOPIC, new ProducerId(2), null), topic(PRODUCE)),
+        row(new TopicRequest.NoteBatch(TOPIC, new ProducerId(2), null, 0), topic(PRODUCE)),
         row(new TopicRequest.Resolve(TOPIC, StartPosition.EARLIEST), topic(CONSUME)),
         row(new TopicRequest.SkipMissing(TOPIC, StepFunction.ZERO), topic(CONSUME)),
         row(new TopicRequest.CheckAcknowledged(TOPIC, NO_TOPIC, StepFunction.ZERO), topic(CONSUME)),
