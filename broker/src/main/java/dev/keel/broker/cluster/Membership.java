@@ -120,7 +120,6 @@ public final class Membership {
   private final MajorityProof proof;
   private final MajoritySampler sampler;
   private final RunningCopyCheck copyCheck;
-  private final RollbackWitness witness;
   private final StartupRollbackCheck rollbackCheck;
   private final AntiEntropy antiEntropy;
   private final ClusterInitializer initializer;
@@ -164,10 +163,29 @@ public final class Membership {
             watermarkTracker.controlWatermarks(),
             PeerDirectory.of(this::view));
     var calls = new TimedCalls(loop, connections);
+    rosterPeers = new RosterPeers(members, mapStore);
+    var witness = new RollbackWitness(identity.disk(), watermarkTracker, mapStore);
+    rollbackCheck =
+        new StartupRollbackCheck(
+            loop,
+            identity,
+            localDisk.doubts(),
+            members,
+            mapStore,
+            rosterPeers,
+            witness,
+            calls,
+            onRollback,
+            onMustStop);
     gossipMessenger =
         new GossipMessenger(
-            members, mapStore, accessList, calls, addresses.seeds(), identity.history());
-    rosterPeers = new RosterPeers(members, mapStore);
+            members,
+            mapStore,
+            accessList,
+            calls,
+            addresses.seeds(),
+            identity.history(),
+            rollbackCheck::hasPassed);
     minorityDetector = new MinorityDetector(loop, members, rosterPeers, gossipMessenger);
     isolationDetector = new IsolationDetector(rosterPeers, gossipMessenger);
     this.proof = proof;
@@ -175,18 +193,6 @@ public final class Membership {
     sampler = new MajoritySampler(loop, rosterPeers, rosterCounter, gossipMessenger, calls, proof);
     copyCheck =
         new RunningCopyCheck(loop, members.self().broker(), rosterPeers, gossipMessenger, calls);
-    witness = new RollbackWitness(watermarkTracker, mapStore);
-    rollbackCheck =
-        new StartupRollbackCheck(
-            loop,
-            identity,
-            localDisk.doubts(),
-            members,
-            rosterPeers,
-            witness,
-            calls,
-            onRollback,
-            onMustStop);
     viewPublisher =
         new ClusterViewPublisher(loop, members, mapStore, minorityDetector, rollbackCheck);
     prober = new SwimProber(loop, members, gossipMessenger, calls, this::noteProbe);
@@ -334,7 +340,7 @@ public final class Membership {
                           view ->
                               Routes.in(
                                   view, members::leaderOf, routes.hashes(), routes.brokers())));
-      case PullMap pull -> giveMap(pull, pull.replyTo(done));
+      case PullMap pull -> rollbackCheck.giveMap(pull, pull.replyTo(done));
       case ClusterRequest.RaiseFeatureLevel raise ->
           mapWriter.raiseFeatureLevel(raise.level(), raise.replyTo(done));
       case Register register -> mapWriter.register(register, register.replyTo(done));
@@ -408,25 +414,10 @@ public final class Membership {
     }
   }
 
-  /** A broker that has not passed its check may have been left out of a restore. */
-  private void giveMap(PullMap request, Callback<ClusterMap> done) {
-    if (!rollbackCheck.hasPassed()) {
-      done.fail(STARTING);
-      return;
-    }
-    witness.examine(
-        request.history(),
-        behind ->
-            done.complete(
-                behind && !request.first()
-                    ? Result.refused(ErrorCode.WRONG_CLUSTER, "The caller's disk is an old copy.")
-                    : initializedView().map(ClusterView::map)));
-  }
-
   private void answerCheck(
       ClusterRequest.CheckDisk request, Callback<ClusterRequest.CheckDisk.Verdict> done) {
     if (!refusesCluster(request.cluster(), done)) {
-      rollbackCheck.answer(request.history(), mapStore.epoch(), done::ok);
+      rollbackCheck.answer(request, done::ok);
     }
   }
 

@@ -178,7 +178,7 @@ final class MembershipNode {
             BrokerCondition.HEALTHY);
     var hello =
         new ClusterRequest.Exchange(
-            new GossipMessage(null, 0, stranger, List.of(), List.of(), null, null));
+            new GossipMessage(null, 0, stranger, List.of(), List.of(), null, null, true));
     return ((Result.Ok<GossipMessage>) ask(hello)).value().sender().incarnation();
   }
 

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param featureLevel a broker writes nothing that a build of this level could not read. It only
  *     rises, when an operator asks
  * @param departures the roster's disks that an operator is draining
+ * @param former the last disks to leave the roster, oldest first. A restore of all brokers begins a
+ *     second history with the same id and the same epochs, and these tell the two apart
  */
 public record ClusterMap(
     ClusterId id,
@@ -30,13 +32,19 @@ public record ClusterMap(
     Ring ring,
     List<DiskId> lost,
     int featureLevel,
-    Map<DiskId, Departure> departures) {
+    Map<DiskId, Departure> departures,
+    List<FormerDisk> former) {
+  /** A disk that has left the roster, and the last epoch in which it was on it. */
+  public record FormerDisk(DiskId disk, long lastEpoch) {}
+
   public static final int DEFAULT_MAX_RECORD_BYTES = 1 << 20;
 
   /**
    * The highest limit on records that a cluster may choose. Such a record still fits in a frame.
    */
   public static final int HIGHEST_MAX_RECORD_BYTES = 8 << 20;
+
+  private static final int MAX_FORMER_DISKS = 512;
 
   public ClusterMap {
     roster = Roster.of(roster);
@@ -145,6 +153,24 @@ public record ClusterMap(
     return replicaSets().values().stream().anyMatch(set -> set.incarnationOf(disk).isPresent());
   }
 
+  /** Whether a disk is on the roster, or has left it and still has a replica. */
+  public boolean uses(DiskId disk) {
+    return broker(disk).isPresent() || hasReplicaOn(disk);
+  }
+
+  /**
+   * Whether this map cannot descend from one of that earlier epoch which had the disk on its
+   * roster. A recovery of the root may have missed the last epochs of the era before, so that
+   * proves nothing.
+   */
+  public boolean hasNeverHad(DiskId disk, long earlierEpoch) {
+    return broker(disk).isEmpty()
+        && earlierEpoch < epoch
+        && Era.of(earlierEpoch).equals(Era.of(epoch))
+        && (former.size() < MAX_FORMER_DISKS || former.getFirst().lastEpoch() < earlierEpoch)
+        && former.stream().noneMatch(left -> left.disk().equals(disk));
+  }
+
   /** Every Raft group: the root, and then the vnodes in the order of the ring. */
   public Map<VnodeId, ReplicaSet> replicaSets() {
     Map<VnodeId, ReplicaSet> replicaSets = new LinkedHashMap<>();
@@ -167,13 +193,22 @@ public record ClusterMap(
         new Ring(vnodes),
         lost,
         featureLevel,
-        departures);
+        departures,
+        former);
   }
 
   /** A disk that leaves the roster is no longer lost or departing. */
   public ClusterMap withRoster(List<Broker> brokers) {
     List<DiskId> stillLost = brokers.stream().map(Broker::disk).filter(this::isLost).toList();
     Roster next = Roster.of(brokers);
+    List<FormerDisk> left =
+        Stream.concat(
+                former.stream(),
+                roster.stream()
+                    .map(Broker::disk)
+                    .filter(disk -> next.find(disk) == null)
+                    .map(disk -> new FormerDisk(disk, epoch)))
+            .toList();
     Map<DiskId, Departure> stillDeparting = new LinkedHashMap<>(departures);
     stillDeparting.keySet().removeIf(disk -> next.find(disk) == null);
     return new ClusterMap(
@@ -185,7 +220,8 @@ public record ClusterMap(
         ring,
         stillLost,
         featureLevel,
-        Collections.unmodifiableMap(stillDeparting));
+        Collections.unmodifiableMap(stillDeparting),
+        List.copyOf(left.subList(Math.max(0, left.size() - MAX_FORMER_DISKS), left.size())));
   }
 
   /** For a client. Kafka's listeners name topics, which its token may have no right to know. */
@@ -195,16 +231,17 @@ public record ClusterMap(
 
   public ClusterMap withRing(Ring changed) {
     return new ClusterMap(
-        id, epoch, maxRecordBytes, roster, root, changed, lost, featureLevel, departures);
+        id, epoch, maxRecordBytes, roster, root, changed, lost, featureLevel, departures, former);
   }
 
   public ClusterMap withLost(List<DiskId> disks) {
     return new ClusterMap(
-        id, epoch, maxRecordBytes, roster, root, ring, disks, featureLevel, departures);
+        id, epoch, maxRecordBytes, roster, root, ring, disks, featureLevel, departures, former);
   }
 
   public ClusterMap withFeatureLevel(int level) {
-    return new ClusterMap(id, epoch, maxRecordBytes, roster, root, ring, lost, level, departures);
+    return new ClusterMap(
+        id, epoch, maxRecordBytes, roster, root, ring, lost, level, departures, former);
   }
 
   /** The highest feature level that every serving broker can speak. */
@@ -228,7 +265,8 @@ public record ClusterMap(
         ring,
         lost,
         featureLevel,
-        Collections.unmodifiableMap(next));
+        Collections.unmodifiableMap(next),
+        former);
   }
 
   public ClusterMap inNextEpoch() {
@@ -237,6 +275,6 @@ public record ClusterMap(
 
   public ClusterMap inEpoch(long next) {
     return new ClusterMap(
-        id, next, maxRecordBytes, roster, root, ring, lost, featureLevel, departures);
+        id, next, maxRecordBytes, roster, root, ring, lost, featureLevel, departures, former);
   }
 }

@@ -107,18 +107,28 @@ public sealed interface ClusterRequest<R> extends Request<R> {
   /**
    * Has a peer compare the caller's disk with the flush watermarks that it has seen of it, and do
    * the same in return. A broker answers even before it has passed its own startup rollback check.
+   *
+   * @param epoch of the caller's map
    */
   @Tag(511)
-  record CheckDisk(ClusterId cluster, DiskHistory history)
+  record CheckDisk(ClusterId cluster, DiskHistory history, long epoch)
       implements ClusterRequest<CheckDisk.Verdict>, BetweenBrokers {
     /**
      * What the peer found, with its own history for the caller to examine.
      *
      * @param epoch of the peer's map, or zero
      * @param sinceRemovalNanos since the peer last saw a disk leave the roster, or the highest long
+     * @param onRoster whether the peer's disk is on the roster of its own map
+     * @param neverHadCaller whether the peer's map is later, and has never had the caller's disk
      */
     public record Verdict(
-        BrokerId peer, Finding finding, DiskHistory history, long epoch, long sinceRemovalNanos) {}
+        BrokerId peer,
+        Finding finding,
+        DiskHistory history,
+        long epoch,
+        long sinceRemovalNanos,
+        boolean onRoster,
+        boolean neverHadCaller) {}
 
     public enum Finding {
       @Tag(0)

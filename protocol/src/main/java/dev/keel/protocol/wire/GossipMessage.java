@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch of the sender's map, or zero
  * @param accessVersion of the sender's list of access tokens, unless that is empty
  * @param accessUpdate in a reply, what the caller's list lacks
+ * @param checked whether the sender has passed its startup rollback check
  */
 public record GossipMessage(
     @Nullable ClusterId cluster,
@@ -22,8 +23,10 @@ public record GossipMessage(
     List<MemberState> memberStates,
     List<LeaderHint> leaders,
     AccessList.@Nullable Version accessVersion,
-    AccessList.@Nullable Update accessUpdate) {
+    AccessList.@Nullable Update accessUpdate,
+    boolean checked) {
   public GossipMessage with(AccessList.@Nullable Update update) {
-    return new GossipMessage(cluster, epoch, sender, memberStates, leaders, accessVersion, update);
+    return new GossipMessage(
+        cluster, epoch, sender, memberStates, leaders, accessVersion, update, checked);
   }
 }

@@ -59,7 +59,8 @@ public final class InitialClusterMap {
         new Ring(ring),
         List.of(),
         roster.stream().mapToInt(broker -> broker.featureLevels().highest()).min().orElseThrow(),
-        Map.of());
+        Map.of(),
+        List.of());
   }
 
   /**

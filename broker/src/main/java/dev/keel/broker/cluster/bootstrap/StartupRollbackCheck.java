@@ -2,6 +2,7 @@ package dev.keel.broker.cluster.bootstrap;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.cluster.map.ClusterMapStore;
 import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.broker.liveness.RosterPeers;
 import dev.keel.broker.liveness.gossip.MemberList;
@@ -10,11 +11,11 @@ import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterMap;
-import dev.keel.protocol.cluster.DiskHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.wire.ClusterRequest.CheckDisk;
+import dev.keel.protocol.wire.ClusterRequest.PullMap;
 import dev.keel.runtime.Deferred;
 import dev.keel.runtime.Loop;
 import java.time.Duration;
@@ -72,6 +73,7 @@ public final class StartupRollbackCheck {
   private final DiskIdentity identity;
   private final List<String> doubts;
   private final MemberList members;
+  private final ClusterMapStore mapStore;
   private final RosterPeers rosterPeers;
   private final RollbackWitness witness;
   private final TimedCalls calls;
@@ -97,6 +99,7 @@ public final class StartupRollbackCheck {
       DiskIdentity identity,
       List<String> doubts,
       MemberList members,
+      ClusterMapStore mapStore,
       RosterPeers rosterPeers,
       RollbackWitness witness,
       TimedCalls calls,
@@ -106,6 +109,7 @@ public final class StartupRollbackCheck {
     this.identity = identity;
     this.doubts = doubts;
     this.members = members;
+    this.mapStore = mapStore;
     this.rosterPeers = rosterPeers;
     this.witness = witness;
     this.calls = calls;
@@ -176,19 +180,51 @@ public final class StartupRollbackCheck {
   }
 
   /** Answers another broker's check. */
-  public void answer(DiskHistory history, long epoch, Consumer<CheckDisk.Verdict> done) {
+  public void answer(CheckDisk check, Consumer<CheckDisk.Verdict> done) {
+    ClusterMap map = mapStore.current();
     witness.examine(
-        history,
+        check.history(),
         behind ->
             done.accept(
                 new CheckDisk.Verdict(
                     identity.broker(),
                     findingOf(behind),
                     identity.history(),
-                    epoch,
-                    lastRemovalNanos == null
-                        ? Long.MAX_VALUE
-                        : loop.nanoTime() - lastRemovalNanos)));
+                    map == null ? 0 : map.epoch(),
+                    lastRemovalNanos == null ? Long.MAX_VALUE : loop.nanoTime() - lastRemovalNanos,
+                    map != null && map.broker(identity.disk()).isPresent(),
+                    map != null && map.hasNeverHad(check.history().disk(), check.epoch()))));
+  }
+
+  /** Answers with this broker's map, unless that might be of a history that a restore has ended. */
+  public void giveMap(PullMap request, Callback<ClusterMap> done) {
+    ClusterMap map = mapStore.current();
+    if (map == null || !hasPassed()) {
+      done.refuse(ErrorCode.UNAVAILABLE, "This broker is still starting.");
+      return;
+    }
+    DiskId caller = request.history().disk();
+    witness.examine(
+        request.history(),
+        behind -> {
+          if (request.first()) {
+            done.ok(map);
+          } else if (behind) {
+            done.refuse(ErrorCode.WRONG_CLUSTER, "The caller's disk is an old copy.");
+          } else if (!map.uses(caller) && !areMostWith(map)) {
+            done.refuse(ErrorCode.UNAVAILABLE, "Too few brokers are up to confirm this map.");
+          } else {
+            done.ok(map);
+          }
+        });
+  }
+
+  /** By disk and not by name, since empty stand-ins vouch for no history. */
+  private boolean areMostWith(ClusterMap map) {
+    List<DiskId> serving = map.serving().stream().map(Broker::disk).toList();
+    return 2
+            * serving.stream().filter(disk -> members.isUp(disk) && !witness.isBehind(disk)).count()
+        > serving.size();
   }
 
   private CheckDisk.Finding findingOf(boolean behind) {
@@ -207,15 +243,17 @@ public final class StartupRollbackCheck {
           asking.remove(peer.id());
           decide();
         };
+    ClusterMap map = requireNonNull(mapStore.current());
     calls.call(
         peer.address(),
-        new CheckDisk(requireNonNull(rosterPeers.cluster()), identity.history()),
+        new CheckDisk(map.id(), identity.history(), map.epoch()),
         REQUEST_TIMEOUT,
         Callback.of(
             verdict -> {
               hear(verdict);
               witness.examine(
-                  verdict.history(),
+                  verdict,
+                  map,
                   peerIsBehind -> {
                     count(verdict, peerIsBehind);
                     ended.run();

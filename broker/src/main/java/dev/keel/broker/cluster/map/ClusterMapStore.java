@@ -19,12 +19,15 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This broker's copy of the cluster's map. A map is on disk before anything acts on it, and the
  * first one ties the disk to its cluster for good.
  */
 public final class ClusterMapStore {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterMapStore.class);
   private static final Duration SCRUB_PERIOD = Duration.ofSeconds(10);
 
   private final DiskId self;
@@ -35,6 +38,7 @@ public final class ClusterMapStore {
   private @Nullable ClusterMap current;
   private @Nullable ClusterMap newest;
   private Era promised;
+  private boolean warnedOfRestore;
   private Runnable onPromise = () -> {};
   private Consumer<Failure> onLostOrder = failure -> {};
 
@@ -131,6 +135,14 @@ public final class ClusterMapStore {
     if (!wants(map.id(), map.epoch())) {
       return;
     }
+    if (newest != null && isLeftOutOf(map, newest)) {
+      if (!warnedOfRestore) {
+        warnedOfRestore = true;
+        LOG.warn(
+            "The cluster has been restored from a backup, and this data directory is later than that, so it stays out. Start this broker with an empty one.");
+      }
+      return;
+    }
     Optional<VnodeId> diverged =
         newest != null && Era.of(map.epoch()).isAfter(Era.of(newest.epoch()))
             ? LostOrders.groupsIn(newest, map, self).findFirst()
@@ -147,6 +159,12 @@ public final class ClusterMapStore {
   public void offer(ClusterMap map, Runnable then) {
     offer(map);
     afterSave(then);
+  }
+
+  /** A disk of the history that a restore has ended would bring its replicas and tokens along. */
+  private boolean isLeftOutOf(ClusterMap map, ClusterMap held) {
+    return map.broker(self).isEmpty()
+        && held.roster().stream().anyMatch(broker -> map.hasNeverHad(broker.disk(), held.epoch()));
   }
 
   private void afterSave(Runnable then) {

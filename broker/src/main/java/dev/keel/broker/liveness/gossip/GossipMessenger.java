@@ -19,6 +19,7 @@ import dev.keel.protocol.wire.GossipMessage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -32,6 +33,7 @@ public final class GossipMessenger {
   private final TimedCalls calls;
   private final List<Address> seeds;
   private final DiskHistory history;
+  private final BooleanSupplier hasPassedCheck;
   private boolean pulling;
   private boolean pullingTokens;
   private long messagesHeard;
@@ -42,7 +44,9 @@ public final class GossipMessenger {
       AccessListStore accessList,
       TimedCalls calls,
       List<Address> seeds,
-      DiskHistory history) {
+      DiskHistory history,
+      BooleanSupplier hasPassedCheck) {
+    this.hasPassedCheck = hasPassedCheck;
     this.seeds = seeds;
     this.history = history;
     this.accessList = accessList;
@@ -81,7 +85,9 @@ public final class GossipMessenger {
             heard.accept(
                 isFrom(peer, reply)
                     && reply instanceof Result.Ok<GossipMessage>(var answer)
-                    && Objects.equals(answer.cluster(), saved.cluster())));
+                    && Objects.equals(answer.cluster(), saved.cluster())
+                    && !Objects.requireNonNullElse(answer.accessVersion(), AccessList.Version.NONE)
+                        .lacksRevocationsOf(list.version())));
   }
 
   private static boolean isFrom(Broker peer, Result<GossipMessage> reply) {
@@ -170,7 +176,8 @@ public final class GossipMessenger {
         memberStates,
         leaders,
         accessList.version(),
-        null);
+        null,
+        hasPassedCheck.getAsBoolean());
   }
 
   /**
@@ -202,29 +209,67 @@ public final class GossipMessenger {
       gossip.memberStates().forEach(members::hear);
       if (isOnRoster(gossip.sender())) {
         gossip.leaders().forEach(members::hear);
+        hearOfTokens(gossip);
       }
-      hearOfTokens(gossip);
     } else if (ours != null && theirs != null) {
       return Result.refused(
           ErrorCode.WRONG_CLUSTER, "This broker is of cluster " + ours + ", not " + theirs + ".");
+    } else if (isAwaitedStandIn(gossip.sender().broker())) {
+      members.meet(gossip.sender());
     }
-    if (theirs != null && saved.wants(theirs, gossip.epoch())) {
+    if (theirs != null && saved.wants(theirs, gossip.epoch()) && mayTakeMapFrom(gossip.sender())) {
       pullMap(gossip.sender().address(), seeds.contains(from));
     }
     return Result.ok(gossip);
   }
 
-  /** A broker that was left out of a restore knows of terms that the cluster has not reached. */
+  /**
+   * While most of the roster is up, any true map comes through one of them. A stranger's may be of
+   * the cluster that a restore has replaced. But a stand-in may have recovered the root.
+   */
+  private boolean mayTakeMapFrom(MemberState sender) {
+    ClusterMap map = saved.current();
+    return map == null
+        || map.uses(sender.disk())
+        || !hasPassedCheck.getAsBoolean()
+        || saved.awaitsPromisedEra()
+        || 2 * map.roster().stream().map(Broker::disk).filter(members::isUp).count()
+            <= map.roster().size();
+  }
+
+  /**
+   * An empty broker gets no map until this one has passed its check, and the check may need its
+   * answer. Nothing else says where it is.
+   */
+  private boolean isAwaitedStandIn(Broker sender) {
+    ClusterMap map = saved.current();
+    return map != null
+        && !hasPassedCheck.getAsBoolean()
+        && !sender.id().equals(members.self().broker().id())
+        && map.brokerNamed(sender.id()).filter(entry -> !members.isAlive(entry.disk())).isPresent();
+  }
+
+  /**
+   * A broker that was left out of a restore knows of terms and tokens that have been taken back.
+   */
   private boolean isOnRoster(MemberState sender) {
     ClusterMap map = saved.current();
     return map != null && map.broker(sender.disk()).isPresent();
   }
 
+  /**
+   * A sender that has not passed its check may have been left out of a restore, and the root would
+   * give its tokens' ids out again. But brokers that start together must have each other's
+   * revocations before the first of them serves.
+   */
   private void hearOfTokens(GossipMessage gossip) {
-    if (gossip.accessUpdate() != null) {
-      accessList.merge(gossip.accessUpdate());
+    AccessList.Update update = gossip.accessUpdate();
+    if (update != null && gossip.checked()) {
+      accessList.merge(update);
+    } else if (update != null && !hasPassedCheck.getAsBoolean()) {
+      accessList.merge(accessList.current().revocationsOfKnownIn(update));
     }
-    if (accessList.compareWith(gossip.accessVersion())) {
+    if (accessList.compareWith(gossip.accessVersion()) && gossip.checked()) {
       pullTokens(gossip.sender().address());
     }
   }

@@ -1,0 +1,16 @@
+# 195. A broker that was missed in a restore spread tokens that could not be listed or revoked
+
+**Showed:** the missed broker stopped, as it should. But a token that the restore had taken back worked again at every broker, and the next new token did not.
+
+**Found by:** a tester of the operator's tools.
+
+**Cause:** gossip took tokens and revocations from any sender with the cluster's id. The brokers' lists were then ahead of the root's, which gave the same ids out again.
+
+**Fix:** they are taken only from a disk on the roster that has passed its startup check. Brokers that are both still starting take each other's revocations of tokens that they already have, so that a cold start serves no revoked token.
+After a restore, a token that was revoked since the backup may so be refused though it is listed. A revocation counts a peer as told only if its reply shows as many revocations.
+
+Gossip carries three more things. Leader hints were already taken only from the roster, and a starting broker has none of its own. Maps are the subject of [194](194-missed-broker-after-replacements.md). Members' states are not saved, and each broker refutes what is wrong of itself.
+
+**Test:** `TokensAfterARestoreTest`.
+
+**Cost:** a field in each gossip message. A broker hears no revocation from a newcomer until it has the map that names it, nor, once it serves, from a peer that is still starting.

@@ -1,0 +1,149 @@
+package dev.keel.lab.cluster.scenario.disks;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.client.Start;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.storage.StorageSettings;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A broker is missed in a restore, and has no watermarks of the disks that are put back. */
+class RestoreAfterReplacementsTest {
+  private final SimCluster cluster = new SimCluster(1, 3, StorageSettings.SMALL);
+  private final List<SimBroker> three = cluster.brokers();
+  private final Backup backup;
+
+  RestoreAfterReplacementsTest() {
+    cluster.createTopic("arrivals");
+    cluster.publish("arrivals", "a1");
+    backup = Backup.of(cluster);
+    cluster.runFor(ofSeconds(5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaterBrokerStops(boolean epochHasPassedIts) {
+    three.subList(0, 2).forEach(this::replaceDisk);
+    SimBroker missed = addBroker();
+    missed.machine().kill();
+    restore();
+    if (epochHasPassedIts) {
+      passTheEpochOf(missed);
+    }
+
+    missed.start();
+
+    assertThatTheRestoredServeWithout(missed);
+    assertThat(missed.whyStopped().orElseThrow()).contains("restored from a backup");
+  }
+
+  @Test
+  void soDoesAReplacementDisk() {
+    three.subList(0, 2).forEach(this::replaceDisk);
+    SimBroker missed = three.getFirst();
+    missed.allowToStop();
+    missed.machine().kill();
+    cluster.othersThan(missed).forEach(backup::putBack);
+
+    three.forEach(SimBroker::start);
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(missed.whyStopped().orElseThrow()).contains("restored from a backup");
+    assertThat(three).allMatch(broker -> broker.timesQuarantined() == 0);
+  }
+
+  @Test
+  void oneThatWasNeverStoppedStaysOut() {
+    three.subList(0, 2).forEach(this::replaceDisk);
+    SimBroker missed = addBroker();
+
+    restore();
+    passTheEpochOf(missed);
+
+    assertThatTheRestoredServeWithout(missed);
+  }
+
+  /** If it starts first, its emptied peers let it pass its check. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterAMoveToNewMachines(boolean startsFirst) {
+    List<SimBroker> moved = moveToNewMachinesAndStop();
+    SimBroker missed = moved.getFirst();
+    moved.subList(1, 3).forEach(broker -> broker.machine().wipe());
+
+    if (startsFirst) {
+      moved.forEach(SimBroker::start);
+      cluster.runFor(ofSeconds(5));
+      restore();
+    } else {
+      restore();
+      moved.subList(1, 3).forEach(SimBroker::start);
+      cluster.runFor(ofSeconds(5));
+      missed.start();
+    }
+
+    assertThatTheRestoredServeWithout(missed);
+    assertThat(startsFirst || missed.whyStopped().isPresent()).isTrue();
+  }
+
+  @Test
+  void theRestoredServeOnThoughAllTheNewMachinesAreMissed() {
+    List<SimBroker> moved = moveToNewMachinesAndStop();
+    restore();
+
+    moved.forEach(SimBroker::start);
+
+    assertThatTheRestoredServeWithout(moved.getFirst());
+  }
+
+  private List<SimBroker> moveToNewMachinesAndStop() {
+    List<SimBroker> moved = List.of(addBroker(), addBroker(), addBroker());
+    three.forEach(old -> cluster.await(cluster.admin().drains().remove(old.toString())));
+    cluster.runFor(ofSeconds(60));
+    assertThat(moved.getFirst().savedMap().roster()).hasSize(3);
+    cluster.brokers().forEach(broker -> broker.machine().kill());
+    return moved;
+  }
+
+  private void replaceDisk(SimBroker broker) {
+    broker.machine().wipe();
+    broker.start();
+    cluster.runFor(ofSeconds(20));
+  }
+
+  private SimBroker addBroker() {
+    SimBroker broker = cluster.addBroker();
+    broker.allowToStop();
+    cluster.runFor(ofSeconds(10));
+    assertThat(broker.isOnTheRosterOf(three.getLast())).isTrue();
+    return broker;
+  }
+
+  private void passTheEpochOf(SimBroker missed) {
+    long epoch = missed.savedMap().epoch();
+    for (int i = 0; i < 10 && three.getLast().savedMap().epoch() <= epoch; i++) {
+      addBroker();
+    }
+    assertThat(three.getLast().savedMap().epoch()).isGreaterThan(epoch);
+  }
+
+  private void restore() {
+    backup.restore();
+    cluster.runFor(ofSeconds(10));
+    cluster.await(cluster.newClient().keel().producer().send("arrivals", "a", "a2"));
+  }
+
+  private void assertThatTheRestoredServeWithout(SimBroker missed) {
+    cluster.runFor(ofSeconds(15));
+    assertThat(three)
+        .noneMatch(broker -> broker.timesQuarantined() > 0 || missed.isOnTheRosterOf(broker));
+    var reader = cluster.await(cluster.newClient().keel().read("arrivals", Start.EARLIEST));
+    assertThat(SimCluster.valuesOf(cluster.await(reader.poll(1, ofSeconds(5))).records()))
+        .startsWith("a1");
+  }
+}
