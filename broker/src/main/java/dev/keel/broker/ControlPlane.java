@@ -169,6 +169,7 @@ final class ControlPlane implements RpcHandler {
             watermarks,
             authenticator.isEnabled() ? new BrokersOnlyHandler(this) : this,
             metadata.heapBytes());
+    raft.onDivergence(() -> vnodes.host(view().map()));
     membership.onChange(peerLog::update);
     membership.onChange(this::update);
     peers.listen(peerLog);
@@ -372,11 +373,15 @@ final class ControlPlane implements RpcHandler {
     boolean newMap = view == null || view.map().epoch() < next.map().epoch();
     boolean newEra =
         Era.of(next.map().epoch()).isAfter(view == null ? Era.FIRST : Era.of(view.map().epoch()));
+    boolean isFirst = view == null;
     view = next;
     router.update(next);
     watcher.update(next.map());
     if (newMap) {
       vnodes.host(next.map());
+    }
+    if (isFirst) {
+      raft.skipTerms(membership.termGaps()::gapFor);
     }
     if (newEra) {
       rootWitness.checkLogs();

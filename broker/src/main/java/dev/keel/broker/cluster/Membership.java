@@ -8,6 +8,7 @@ import dev.keel.broker.cluster.bootstrap.ClusterInitializer;
 import dev.keel.broker.cluster.bootstrap.RollbackWitness;
 import dev.keel.broker.cluster.bootstrap.RunningCopyCheck;
 import dev.keel.broker.cluster.bootstrap.StartupRollbackCheck;
+import dev.keel.broker.cluster.bootstrap.TermGaps;
 import dev.keel.broker.cluster.map.ClusterMapStore;
 import dev.keel.broker.cluster.map.RootCommand;
 import dev.keel.broker.cluster.map.RootState;
@@ -123,7 +124,7 @@ public final class Membership {
   private final StartupRollbackCheck rollbackCheck;
   private final AntiEntropy antiEntropy;
   private final ClusterInitializer initializer;
-
+  private final TermGaps termGaps;
   private final ClusterMapWriter mapWriter;
   private final BrokerRegistration registration;
   private final Set<DiskId> comparingMaps = new HashSet<>();
@@ -204,6 +205,8 @@ public final class Membership {
     mapWriter = new ClusterMapWriter(loop, members, mapStore, accessList, gossipMessenger);
     registration =
         new BrokerRegistration(members, mapStore, connections, gossipMessenger, onMustStop);
+    termGaps =
+        new TermGaps(rollbackCheck::isAbsent, localDisk.offVolume().wasFound(), loop.random());
     mapStore.onLostOrder(onMustStop);
     mapStore.onChange(() -> members.announce(false));
     mapStore.onChange(minorityDetector::rosterChanged);
@@ -280,6 +283,10 @@ public final class Membership {
   /** An empty state for the root group, each time that this disk becomes one of its replicas. */
   public StateMachine<RootCommand, ClusterMap> newRootState() {
     return mapWriter.newState();
+  }
+
+  public TermGaps termGaps() {
+    return termGaps;
   }
 
   /** Goes with {@link #newRootState}. It spreads the root's leader itself. */

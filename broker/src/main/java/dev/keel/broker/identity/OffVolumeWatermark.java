@@ -4,6 +4,7 @@ import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.runtime.Host;
 import dev.keel.runtime.MachineFile;
+import java.util.Optional;
 
 /**
  * This broker's flush watermark, kept on its machine and outside its data directory. Nothing within
@@ -14,12 +15,19 @@ public final class OffVolumeWatermark {
       new SingleRecordFile<>("off-volume-watermark", 1, Codec.of(FlushWatermark.class));
 
   private final MachineFile file;
+  private final boolean wasFound;
   private final boolean showsRollback;
 
   public OffVolumeWatermark(Host host, DiskIdentity identity) {
     this.file = host.machineFile("disk-" + identity.disk());
-    this.showsRollback =
-        file.read().flatMap(FORMAT::decodeIfIntact).filter(identity::isBehind).isPresent();
+    Optional<FlushWatermark> found = file.read().flatMap(FORMAT::decodeIfIntact);
+    this.wasFound = found.isPresent();
+    this.showsRollback = found.filter(identity::isBehind).isPresent();
+  }
+
+  /** Whether this machine had a watermark of the disk when this boot began. */
+  public boolean wasFound() {
+    return wasFound;
   }
 
   /** Whether the disk began this boot behind what it has flushed on this machine. */

@@ -44,14 +44,19 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Multi-Raft: runs this broker's replicas of many Raft groups. It is made and used on the control
  * loop, and is the only user of its {@link RaftLogStore}.
  */
 public final class RaftHost {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftHost.class);
+
   /**
    * Each leadership transfer pauses a group for an election, so only a few non-urgent ones begin in
    * one tick. The limit ramps up from one, since the target may be a process that has never led.
@@ -62,6 +67,7 @@ public final class RaftHost {
   private final DiskId self;
   private final Map<VnodeId, List<Bytes>> unclaimedLogs;
   private final Map<VnodeId, RaftReplica<?, ?>> replicas = new LinkedHashMap<>();
+  private Runnable onDivergence = () -> check(false, "a leader has every committed entry");
   private int transfersBegun;
 
   /** {@code isFit} says whether a disk's broker should lead, this one's included. */
@@ -140,6 +146,22 @@ public final class RaftHost {
     RaftLogRecovery log = openLog(group, replicaSet);
     unclaimedLogs.remove(group);
     replicas.put(group, new RaftReplica<>(context, log, commands, machine, listener));
+  }
+
+  /** Has each replica skip some terms. Call it in the turn in which they were started. */
+  public void skipTerms(ToIntFunction<ReplicaSet> gap) {
+    replicas
+        .values()
+        .forEach(
+            replica -> replica.skipTerms(gap.applyAsInt(replica.replicaSetView().replicaSet())));
+  }
+
+  /**
+   * {@code restart} must {@link #start} the replica that has just been stopped because it had
+   * applied entries that its leader lacks. Only a disk's rollback that was caught late does that.
+   */
+  public void onDivergence(Runnable restart) {
+    onDivergence = restart;
   }
 
   /** Whether a replica that is yet to be started must first {@link #recover}. */
@@ -251,9 +273,23 @@ public final class RaftHost {
   /** Takes a message from a peer. One that is malformed, or not for a replica here, is ignored. */
   public void receive(DiskId from, VnodeId group, Bytes message) {
     RaftReplica<?, ?> replica = replicas.get(group);
-    if (replica != null) {
-      decode(message).ifPresent(envelope -> replica.receive(from, envelope));
+    RaftEnvelope envelope = replica == null ? null : decode(message).orElse(null);
+    if (replica == null || envelope == null || !replica.admits(from, envelope)) {
+      return;
     }
+    List<Bytes> kept = replica.logToRestartFrom(envelope.message());
+    if (kept == null) {
+      replica.receive(from, envelope);
+      return;
+    }
+    LOG.warn(
+        "This replica of Raft group {} has applied entries that its leader {} lacks, since a disk was restored from an old copy. It gives them up, and follows the leader.",
+        group,
+        from);
+    replicas.remove(group);
+    replica.stop();
+    replaceUnclaimed(group, kept);
+    onDivergence.run();
   }
 
   /**

@@ -12,6 +12,7 @@ import dev.keel.broker.raft.log.UnflushedWrites;
 import dev.keel.broker.raft.message.RaftEnvelope;
 import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.broker.raft.node.CommitWitnesses;
+import dev.keel.broker.raft.node.DivergenceCheck;
 import dev.keel.broker.raft.node.ElectionPriority;
 import dev.keel.broker.raft.node.EmptyAppendFilter;
 import dev.keel.broker.raft.node.EntryApplier;
@@ -46,6 +47,7 @@ final class RaftReplica<C, R> {
   private final CommitWitnesses witnesses;
   private final ElectionPriority electionPriority;
   private final EmptyAppendFilter emptyAppendFilter;
+  private final DivergenceCheck divergence;
   private @Nullable LeaderHint announced;
   private @Nullable LeaderState<C, R> leaderState;
   private boolean stopped;
@@ -73,6 +75,7 @@ final class RaftReplica<C, R> {
     this.witnesses = new CommitWitnesses(context, node, flushBarrier);
     this.electionPriority = new ElectionPriority(replicaSetView, context.clock(), node);
     this.emptyAppendFilter = new EmptyAppendFilter(context.clock());
+    this.divergence = new DivergenceCheck(node, replicaSetView.self(), recovery.discardedFor());
     node.start();
   }
 
@@ -93,10 +96,25 @@ final class RaftReplica<C, R> {
    * What was meant for another incarnation of this disk, or comes from one that is over, is
    * ignored.
    */
+  boolean admits(DiskId sender, RaftEnvelope envelope) {
+    return envelope.toSince() == replicaSetView.self().since()
+        && !replicaSetView
+            .replicaSet()
+            .hasEnded(new ReplicaIncarnation(sender, envelope.fromSince()));
+  }
+
+  /** Null, unless the message shows that this replica has diverged from its leader. */
+  @Nullable List<Bytes> logToRestartFrom(RaftRpc message) {
+    return divergence.logToRestartFrom(message);
+  }
+
+  void skipTerms(int gap) {
+    node.skipTerms(gap);
+  }
+
   void receive(DiskId sender, RaftEnvelope envelope) {
     ReplicaIncarnation from = new ReplicaIncarnation(sender, envelope.fromSince());
-    if (envelope.toSince() == replicaSetView.self().since()
-        && !replicaSetView.replicaSet().hasEnded(from)
+    if (divergence.allows(envelope.message())
         && electionPriority.allowsInbound(from, envelope.message())) {
       if (leaderState != null) {
         leaderState.onMessage(from, envelope.message());
@@ -218,7 +236,9 @@ final class RaftReplica<C, R> {
   }
 
   private void send(ReplicaIncarnation to, RaftRpc message) {
-    if (electionPriority.allowsOutbound(message) && emptyAppendFilter.allowsOutbound(to, message)) {
+    if (divergence.allows(message)
+        && electionPriority.allowsOutbound(message)
+        && emptyAppendFilter.allowsOutbound(to, message)) {
       flushBarrier.send(to, message);
     }
   }

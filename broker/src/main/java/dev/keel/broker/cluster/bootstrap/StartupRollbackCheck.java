@@ -139,6 +139,13 @@ public final class StartupRollbackCheck {
     return state == State.PASSED;
   }
 
+  /** Whether a disk on the roster has yet to say how far it saw this one flush. */
+  public boolean isAbsent(DiskId disk) {
+    return !identity.isNew()
+        && rosterPeers.others().stream()
+            .anyMatch(peer -> peer.disk().equals(disk) && !answered.contains(peer.id()));
+  }
+
   /** The latest epoch of the map that this disk or a peer had when this boot began. */
   public long startEpoch() {
     return startEpoch;

@@ -37,10 +37,15 @@ public final class MicroRaftStore implements RaftStore {
   private final UnflushedWrites unflushed;
   private final SnapshotChunkStore chunks;
   private final Queue<Runnable> writes = new ArrayDeque<>();
+  private final int discardedFor;
   private boolean hasNewSnapshot;
 
   public MicroRaftStore(
-      RaftLogStore raftLogs, ReplicaSetView replicaSetView, UnflushedWrites unflushed) {
+      RaftLogStore raftLogs,
+      ReplicaSetView replicaSetView,
+      UnflushedWrites unflushed,
+      int discardedFor) {
+    this.discardedFor = discardedFor;
     this.raftLogs = raftLogs;
     this.replicaSetView = replicaSetView;
     this.unflushed = unflushed;
@@ -68,6 +73,9 @@ public final class MicroRaftStore implements RaftStore {
     List<RaftLogRecord> records = new ArrayList<>();
     records.add(new Opened(replicaSetView.self()));
     records.add(termAndVote(state.term(), state.votedEndpoint()));
+    if (log.lastLogOrSnapshotTerm() < discardedFor) {
+      records.add(new RaftLogRecord.Discarded(discardedFor));
+    }
     List<Bytes> stateChunks =
         log.snapshotIndex() == 0
             ? List.of()

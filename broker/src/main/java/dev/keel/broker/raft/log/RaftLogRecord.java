@@ -53,4 +53,8 @@ public sealed interface RaftLogRecord {
   /** The entries from {@code firstIndex} on never committed, and are gone. */
   @Tag(5)
   record Truncated(long firstIndex) implements RaftLogRecord {}
+
+  /** An earlier log had diverged from that of the leader of {@code leaderTerm}, and is gone. */
+  @Tag(7)
+  record Discarded(int leaderTerm) implements RaftLogRecord {}
 }

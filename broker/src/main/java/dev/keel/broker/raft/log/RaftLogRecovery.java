@@ -27,6 +27,7 @@ public final class RaftLogRecovery {
   private final ReplicaSetView replicaSetView;
   private TermAndVote termAndVote = new TermAndVote(0, null);
   private @Nullable Snapshot snapshot;
+  private int discardedFor;
 
   public RaftLogRecovery(
       ReplicaSetView replicaSetView, List<Bytes> records, Map<Long, Bytes> chunks) {
@@ -38,6 +39,7 @@ public final class RaftLogRecovery {
             check(owner.equals(replicaSetView.self()), "a Raft log has one owner");
         case TermAndVote latest -> termAndVote = latest;
         case Snapshot stored -> snapshot = stored;
+        case RaftLogRecord.Discarded(int leaderTerm) -> discardedFor = leaderTerm;
         case Entry entry -> append(entry);
         case Truncated(long firstIndex) -> entries.removeIf(entry -> entry.index() >= firstIndex);
       }
@@ -55,6 +57,11 @@ public final class RaftLogRecovery {
 
   public Term term() {
     return new Term(termAndVote.term());
+  }
+
+  /** The term of the leader to which an earlier log gave way, or zero. */
+  public int discardedFor() {
+    return discardedFor;
   }
 
   public long lastIndex() {

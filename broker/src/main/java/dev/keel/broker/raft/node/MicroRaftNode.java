@@ -65,6 +65,9 @@ public final class MicroRaftNode {
           .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
           .build();
 
+  /** Terms have 31 bits, and a broker may restart for ever. */
+  private static final int LAST_TERM_TO_SKIP_FROM = 1 << 30;
+
   private final ReplicaSetView replicaSetView;
   private final MicroRaftStore store;
   private final EntryApplier<?, ?> applier;
@@ -79,7 +82,8 @@ public final class MicroRaftNode {
       EntryApplier<?, ?> applier,
       Deferred onChange) {
     this.replicaSetView = recovery.replicaSetView();
-    this.store = new MicroRaftStore(context.raftLogs(), replicaSetView, unflushed);
+    this.store =
+        new MicroRaftStore(context.raftLogs(), replicaSetView, unflushed, recovery.discardedFor());
     this.applier = applier;
     this.onChange = onChange;
     this.executor = new MicroRaftExecutor(context.clock(), this::process);
@@ -177,6 +181,14 @@ public final class MicroRaftNode {
     process();
   }
 
+  /** Raft allows any replica to move to a later term at any time. */
+  public void skipTerms(int gap) {
+    if (gap > 0 && raft.state().term() <= LAST_TERM_TO_SKIP_FROM) {
+      raft.toFollower(raft.state().term() + gap);
+      process();
+    }
+  }
+
   public void takeSnapshot() {
     finish(raft.takeSnapshot());
   }
@@ -258,6 +270,17 @@ public final class MicroRaftNode {
 
   BaseLogEntry lastEntry() {
     return raft.state().log().lastLogOrSnapshotEntry();
+  }
+
+  /** Its index and term are zero if there is none. */
+  BaseLogEntry snapshot() {
+    return raft.state().log().snapshotEntry();
+  }
+
+  /** For the snapshot's index, or a later one in the log. */
+  int termAt(long index) {
+    return (index == snapshot().getIndex() ? snapshot() : raft.state().log().getLogEntry(index))
+        .getTerm();
   }
 
   public long commitIndex() {

@@ -24,7 +24,9 @@ public final class SurvivorLog {
 
   public static boolean hasUndergone(RaftLogRecovery log, ReplicaRecovery recovery) {
     List<Bytes> chunks = log.snapshotChunks();
-    return !chunks.isEmpty() && EntryApplier.headerOf(chunks).recoveryEpoch() >= recovery.epoch();
+    return chunks.isEmpty()
+        ? log.discardedFor() >= recovery.term().value()
+        : EntryApplier.headerOf(chunks).recoveryEpoch() >= recovery.epoch();
   }
 
   /** Stores the chunks, and gives the records, which the caller must write in the same turn. */

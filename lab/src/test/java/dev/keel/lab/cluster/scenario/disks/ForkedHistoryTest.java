@@ -1,0 +1,104 @@
+package dev.keel.lab.cluster.scenario.disks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.client.Start;
+import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.TopicRequest;
+import dev.keel.simulator.Drive;
+import dev.keel.simulator.World;
+import dev.keel.storage.StorageSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * A late rollback takes back Raft entries, and the cluster goes on in a second history. When the
+ * witness returns with the first, all replicas must settle on the second.
+ */
+class ForkedHistoryTest {
+  private static final String TOPIC = "arrivals";
+  private static final Duration WHILE = Duration.ofSeconds(3);
+
+  private final SimCluster cluster = new SimCluster(new World(3), 3, 1, StorageSettings.TINY);
+  private final List<String> kept = new ArrayList<>();
+
+  /** After many rolls the witness has the first history in a snapshot, and not only in its log. */
+  @ParameterizedTest
+  @CsvSource({
+    "2, KILLED, 0",
+    "2, KILLED, 1",
+    "2, KILLED, 3",
+    "2, CUT_OFF, 0",
+    "2, CUT_OFF, 1",
+    "60, KILLED, 0",
+    "60, KILLED, 1",
+    "60, CUT_OFF, 1"
+  })
+  void laterRecordsAreKeptWhoeverLeads(int rolls, Absence absence, int restarts) {
+    cluster.createTopic(TOPIC);
+    publishAndRoll();
+    SimBroker witness = cluster.leaderFor(TOPIC);
+    SimBroker restored = cluster.othersThan(witness).getFirst();
+    SimBroker bystander = cluster.othersThan(witness).getLast();
+    bystander.machine().kill();
+    cluster.runFor(WHILE);
+    Drive.Copy backup = restored.machine().drive().copy();
+    for (int i = 0; i < restarts; i++) {
+      witness.restart();
+      cluster.runFor(WHILE);
+    }
+    for (int i = 0; i < rolls; i++) {
+      cluster.publish(TOPIC, "a-taken-back");
+      roll();
+    }
+
+    switch (absence) {
+      case KILLED -> witness.machine().kill();
+      case CUT_OFF -> cluster.isolate(witness);
+    }
+    restored.machine().drive().restore(backup);
+    restored.start();
+    bystander.start();
+    cluster.runFor(WHILE);
+    publishAndRoll();
+    switch (absence) {
+      case KILLED -> witness.start();
+      case CUT_OFF -> cluster.world().heal();
+    }
+    cluster.runUntil(() -> restored.timesQuarantined() == 1);
+
+    for (SimBroker each : cluster.brokers()) {
+      publishAndRoll();
+      cluster.awaitStatus(status -> status.underReplicated() == 0);
+      each.stop();
+      cluster.awaitStatus(ClusterStatus::isServing);
+      assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).isEqualTo(kept);
+      each.start();
+    }
+  }
+
+  enum Absence {
+    KILLED,
+    CUT_OFF
+  }
+
+  private void publishAndRoll() {
+    kept.add("a" + kept.size());
+    cluster.publish(TOPIC, kept.getLast());
+    roll();
+  }
+
+  private void roll() {
+    var segment = cluster.describe(TOPIC).ranges().getFirst().id();
+    cluster.await(
+        RawClient.posingAsBroker(cluster)
+            .send(cluster.leaderFor(TOPIC), new TopicRequest.Roll(new TopicName(TOPIC), segment)));
+  }
+}
