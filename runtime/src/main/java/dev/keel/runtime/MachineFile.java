@@ -5,7 +5,7 @@ import java.util.Optional;
 
 /**
  * A small file that belongs to the machine, and not to a broker's {@link Disk}. It is never
- * flushed, and may be lost or torn at any time. Calls block, and never fail.
+ * flushed, and may be lost or torn at any time. Calls block, for a bounded time, and never fail.
  */
 public interface MachineFile {
   Optional<Bytes> read();

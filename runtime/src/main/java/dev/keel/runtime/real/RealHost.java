@@ -89,7 +89,11 @@ public final class RealHost implements Host, AutoCloseable {
 
   @Override
   public MachineFile machineFile(String name) {
-    return new CacheFile(CacheFile.defaultDirectory(), name);
+    return new TimeLimitedFile(
+        new CacheFile(CacheFile.defaultDirectory(), name),
+        new DaemonThreadFactory(threadPrefix + "-cache-file"),
+        TimeLimitedFile.READ_LIMIT,
+        TimeLimitedFile.WRITE_LIMIT);
   }
 
   /**
