@@ -119,6 +119,7 @@ spec:
             timeoutSeconds: 5
           volumeMounts:
             - {name: data, mountPath: /var/lib/keel}
+            - {name: cache, mountPath: /var/cache/keel}
             - {name: secrets, mountPath: /etc/keel, readOnly: true}
       volumes:
         - name: secrets
@@ -130,3 +131,10 @@ spec:
         accessModes: [ReadWriteOnce]
         resources:
           requests: {storage: 100Gi}
+    # One small file, by which a broker notices that its data volume has been restored. Leave it out of snapshots and backups.
+    - metadata:
+        name: cache
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 1Gi}

@@ -18,7 +18,7 @@ saved each other's watermarks (`CommitWitnesses`, MicroRaft's patch 30), [as a r
 **Fix, for a volume that is restored on the same machine:** nothing within the volume can show it, so the broker also writes its watermark to a file in its user's cache directory (`OffVolumeWatermark`), before anything is acknowledged by two replicas alone.
 A volume that is behind that file waits for every broker, as copied files do. The file is not flushed: if a power cut takes it, it accuses nobody.
 
-**Open:** if that file is restored too, or is missing: a snapshot of the whole machine, a volume in a new machine or pod, or a power cut just before the restore. Take brokers A, B and C, with C cut off from time *t*.
+**Open:** if that file is restored too, or is missing: a snapshot of the whole machine, a volume in a new machine, or in a container with no volume for that file, or a power cut just before the restore. Take brokers A, B and C, with C cut off from time *t*.
 
 1. A and B crash at *t*. A never returns. B restarts, and C is heard again.
 2. B's machine is snapshotted at *t*. A and B acknowledge a record, whose clients then go away. A crashes, B is restored, and C is heard again. A returns later than any given time.
