@@ -30,9 +30,10 @@ Run 1 has only the faults that the brief names, and run 2 needs an operator to d
 The other choice was tried: with every start waiting for the whole roster, 22 of the 100 simulated runs from seed 4,100,100 never recovered (`100 runs, 9863 simulated seconds, 22 violations`). It was undone, as the worse bug.
 Acknowledging only once a third broker has the watermark would stop three brokers whenever one is down. Putting the records back when A returns would break their keys' order.
 
-What could be done is done: a start waits for every peer that seems alive, [no position](98-late-rollback-reuses-positions.md) or [segment's number](180-witness-of-a-rollback-crashes.md) is used twice, and the records are kept and listed as an orphaned tail once the witness returns, unless their topic's creation was taken back too.
+What could be done is done: a start waits for every peer that seems alive, [no position](98-late-rollback-reuses-positions.md) or [segment's number](180-witness-of-a-rollback-crashes.md) is used twice, and the records are kept and listed as an orphaned tail once the witness returns, unless their topic's creation was taken back too: no vnode remembers a deleted topic, so its copies look the same, and are discarded.
+The replicas of a Raft group then [settle on one history](217-diverged-replicas.md). [Retention](229-retention-taken-back.md) and [splits](230-map-taken-back.md) that were taken back leave more behind.
 
-**Test:** `CopiedDirectoryTest`, for files and for a volume, `CopiedDirectoryAmongManyTest`, `DirectoryStampTest` and `RolledBackRaftEntryTest`. For a whole machine, `LateRollbackTest.theLogKeepsThoseRecords` is expected to fail. `RolledBackDiskTest` is its control, with the witness up.
+**Test:** `CopiedDirectoryTest`, for files and for a volume, `CopiedDirectoryAmongManyTest`, `DirectoryStampTest` and `RolledBackRaftEntryTest`. For a whole machine, `LateRollbackTest.theLogKeepsThoseRecords` is expected to fail, and so is `AfterALateRollbackTest.theRecordsOfATopicWhoseCreationWasTakenBackAreListed`. `RolledBackDiskTest` is its control, with the witness up.
 
 **Cost:** a directory that was moved by copying, or whose files were given another owner, mode or label, waits at one start for all brokers, even lost ones that are not yet rebuilt, or for an operator. So do the volumes of a whole cluster that is restored in place.
 A Raft commit takes as long as the slowest voter, and not the median. With a voter away it takes one more round trip and fsync, and the first waits up to 40 ms more. On the simulator a busy vnode's commit now takes 5.1 ms, where it took under 5. It was not measured on real disks.

@@ -239,8 +239,7 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
   private void propose(ClusterMap map, RootCommand command, Callback<ClusterMap> done) {
     if (leadership == null) {
       done.fail(notLeader());
-    } else if (state.map() == null) {
-      // Nothing has been committed, so the saved map is still the initial one.
+    } else if (isAheadOfTheLog(map)) {
       leadership.propose(
           new RootCommand.Initialize(map),
           done.delegateFailure(begun -> propose(begun, command, done)));
@@ -248,6 +247,17 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
       leadership.propose(
           command, done.delegateFailure(next -> mapStore.offer(next, () -> done.ok(next))));
     }
+  }
+
+  /**
+   * So is the initial map, and one whose entry a late rollback has taken back. Brokers would adopt
+   * no map before it. Otherwise this leader has been deposed, and can commit nothing.
+   */
+  private boolean isAheadOfTheLog(ClusterMap saved) {
+    ClusterMap logged = state.map();
+    return logged == null
+        || (logged.epoch() < saved.epoch()
+            && !Era.of(saved.epoch()).isAfter(Era.of(logged.epoch())));
   }
 
   private Failure notLeader() {

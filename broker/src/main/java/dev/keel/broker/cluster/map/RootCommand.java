@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** A change to the root group's state. Each answers with the map as it then stands. */
 public sealed interface RootCommand {
   /**
-   * Gives the root the cluster's initial map; a repeat changes nothing. It goes through the log
-   * because the replicas' own copies of the map may differ when they start.
+   * Gives the root the cluster's initial map, or a later one than it has; a repeat changes nothing.
+   * It goes through the log because the replicas' own copies of the map may differ when they start.
    */
   @Tag(1)
   record Initialize(ClusterMap map) implements RootCommand {}

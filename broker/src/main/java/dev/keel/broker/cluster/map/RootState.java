@@ -71,7 +71,8 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
   @Override
   public Result<ClusterMap> apply(RootCommand command, Term term) {
     return switch (command) {
-      case RootCommand.Initialize(var initial) -> setMap(map == null ? initial : map);
+      case RootCommand.Initialize(var initial) ->
+          setMap(map == null || map.epoch() < initial.epoch() ? initial : map);
       case RootCommand.RegisterBroker(var broker, var replaces, long startEpoch) ->
           removals.getOrDefault(broker.disk(), 0L) > startEpoch
               ? Result.failed(REMOVED)

@@ -1,0 +1,127 @@
+package dev.keel.lab.cluster.scenario.disks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.client.Start;
+import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.common.TopicSettings;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.cluster.Ring;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.TopicRequest;
+import dev.keel.simulator.Drive;
+import dev.keel.simulator.World;
+import dev.keel.simulator.testing.ExpectedToFail;
+import dev.keel.storage.StorageSettings;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What the witness of a late rollback brings back from the first history, besides Raft logs. */
+class AfterALateRollbackTest {
+  private static final String TOPIC = "arrivals";
+  private static final Duration WHILE = Duration.ofSeconds(3);
+
+  private final SimCluster cluster = new SimCluster(new World(3), 3, 1, StorageSettings.TINY);
+  private final SimBroker witness = cluster.leaderFor(TOPIC);
+  private final SimBroker restored = cluster.othersThan(witness).getFirst();
+  private final SimBroker bystander = cluster.othersThan(witness).getLast();
+
+  AfterALateRollbackTest() {
+    cluster.createTopic(TOPIC);
+    cluster.publish(TOPIC, "a1");
+  }
+
+  @Test
+  @ExpectedToFail(bug = 109, with = "orphaned tails")
+  void theRecordsOfATopicWhoseCreationWasTakenBackAreListed() {
+    takeBack(
+        () -> {
+          cluster.createTopic("departures");
+          cluster.publish("departures", "d1");
+        });
+
+    assertThat(status().orphanedTails()).as("orphaned tails").isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(bug = 229, with = "under-replicated")
+  void aTopicWhoseRetentionWasTakenBackHasThreeReplicasAgain() {
+    takeBack(
+        () -> {
+          for (int leaders = 0; leaders < 4; leaders++) {
+            witness.restart();
+            cluster.runFor(WHILE);
+            cluster.publish(TOPIC, "a-expires");
+            roll();
+          }
+          cluster.await(
+              cluster
+                  .admin()
+                  .alterTopic(TOPIC, old -> old.withRetention(1_000, TopicSettings.UNLIMITED)));
+          cluster.runFor(Duration.ofMinutes(1));
+        });
+
+    assertThat(status().underReplicated()).as("under-replicated").isZero();
+  }
+
+  @Test
+  void theRootGoesOnThoughAChangeOfItsMapWasTakenBack() {
+    splitVnode();
+    takeBack(this::splitVnode);
+
+    assertThat(status().underReplicated()).as("under-replicated").isZero();
+  }
+
+  @Test
+  @ExpectedToFail(bug = 230, with = "acknowledged")
+  void laterRecordsAreKeptThoughASplitWasTakenBack() {
+    List<String> topics = List.of("t0", "t1", "t2", "t3");
+    topics.forEach(cluster::createTopic);
+    takeBack(this::splitVnode, () -> topics.forEach(topic -> cluster.publish(topic, "a2")));
+
+    for (String topic : topics) {
+      assertThat(cluster.readValues(topic, Start.EARLIEST))
+          .as("acknowledged")
+          .containsExactly("a2");
+    }
+  }
+
+  private void splitVnode() {
+    Ring ring = status().view().map().ring();
+    cluster.await(cluster.admin().splitVnode(ring, ring.ownerOf(TOPIC)));
+    cluster.runFor(WHILE);
+  }
+
+  private void takeBack(Runnable firstHistory) {
+    takeBack(firstHistory, () -> cluster.publish(TOPIC, "a2"));
+  }
+
+  private void takeBack(Runnable firstHistory, Runnable secondHistory) {
+    bystander.machine().kill();
+    cluster.runFor(WHILE);
+    Drive.Copy backup = restored.machine().drive().copy();
+    firstHistory.run();
+    witness.machine().kill();
+    restored.machine().drive().restore(backup);
+    restored.start();
+    bystander.start();
+    cluster.runFor(WHILE);
+    secondHistory.run();
+    witness.start();
+    cluster.runFor(Duration.ofMinutes(1));
+  }
+
+  private ClusterStatus status() {
+    return cluster.awaitStatus(ClusterStatus::isServing);
+  }
+
+  private void roll() {
+    var segment = cluster.describe(TOPIC).ranges().getFirst().id();
+    cluster.await(
+        RawClient.posingAsBroker(cluster)
+            .send(cluster.leaderFor(TOPIC), new TopicRequest.Roll(new TopicName(TOPIC), segment)));
+  }
+}
