@@ -26,9 +26,9 @@ final class Ownership {
     Request<?> owned =
         switch (request) {
           case Produce produce -> produce.from(produce.producer().ownedBy(owner));
-          case Locate(var topic, var id, var from, var suspects, var producer)
+          case Locate(var topic, var id, var from, var suspects, var producer, var group)
               when producer != null ->
-              new Locate(topic, id, from, suspects, producer.ownedBy(owner));
+              new Locate(topic, id, from, suspects, producer.ownedBy(owner), group);
           case ClaimName claim ->
               new ClaimName(
                   claim.topic(), claim.name().ownedBy(owner), claim.first(), claim.rules(), owner);

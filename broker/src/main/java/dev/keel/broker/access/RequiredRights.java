@@ -126,6 +126,8 @@ final class RequiredRights {
       case TopicRequest.Split split -> administer(topic, "split a range of");
       case TopicRequest.Merge merge -> administer(topic, "merge two ranges of");
       case TopicRequest.Revive revive -> administer(topic, "revive");
+      case TopicRequest.SkipForGroup skip ->
+          administer(topic, "let group " + skip.group() + " skip what is missing in");
       case TopicRequest.FenceResends fence -> administer(topic, "republish an orphaned tail of");
       case TopicRequest.DiscardOrphans discard -> administer(topic, "discard an orphaned tail of");
       case BetweenBrokers internal -> BROKERS_ONLY;

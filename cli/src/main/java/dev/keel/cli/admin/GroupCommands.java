@@ -11,6 +11,7 @@ import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.search.GroupHit;
 import dev.keel.protocol.search.SearchQuery;
 import dev.keel.protocol.search.SortKey;
+import dev.keel.protocol.topic.TopicName;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Parameters;
 /** {@code keel group}. */
 @Command(
     name = "group",
-    description = "List, describe and delete consumer groups.",
+    description = "List, describe and delete consumer groups, and get them past gaps.",
     footer = "  keel group describe billing")
 public final class GroupCommands {
   private static final int LAGGING_GROUPS_SHOWN = 20;
@@ -47,6 +48,26 @@ public final class GroupCommands {
   void describe(@Parameters(paramLabel = "GROUP") GroupName group) {
     GroupStatus status = server.ask(admin -> admin.describeGroup(group.value()));
     output.print(GroupJson.of(status), StatusReports.group(status));
+  }
+
+  @Command(
+      description = {
+        "Let a group go on past the records that have expired, or may have been lost, until now.",
+        "Its members get every record that is there, and are told of anything that goes missing later."
+      },
+      footer = "  keel group skip billing")
+  void skip(@Parameters(paramLabel = "GROUP") GroupName group) {
+    List<String> topics =
+        server.ask(admin -> admin.skipForGroup(group.value())).stream()
+            .map(TopicName::value)
+            .toList();
+    output.print(
+        Map.of("topics", topics),
+        "Group "
+            + group
+            + " now passes what is missing in: "
+            + String.join(", ", topics)
+            + ". Start any member that has stopped.");
   }
 
   @Command(

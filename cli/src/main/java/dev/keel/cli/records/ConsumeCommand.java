@@ -120,9 +120,12 @@ public final class ConsumeCommand implements Runnable {
         }
         if (!skipExpired) {
           throw new CommandException(
-              certain
-                  ? "Records ahead of the cursor have expired, or were lost and given up: add --skip-expired to carry on after them."
-                  : "Records may be missing here, since brokers were lost for good: add --skip-expired to carry on.");
+              (certain
+                      ? "Records ahead of the cursor have expired, or were lost and given up: "
+                      : "Records may be missing here, since brokers were lost for good: ")
+                  + (group == null
+                      ? "add --skip-expired to carry on."
+                      : "run `keel group skip " + group + "` to let the group carry on."));
         }
         source.skipExpired().join();
       }

@@ -6,6 +6,7 @@ import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cursor.StartPosition;
+import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.Batch;
@@ -133,6 +134,7 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
    * @param id the topic that the positions belong to; a producer takes whichever has the name
    * @param suspects active segments whose writers have just failed the caller
    * @param producer the caller, if it is a producer and so needs its history
+   * @param group the caller's, if it is a member, and so passes what was skipped for its group
    */
   @Tag(210)
   record Locate(
@@ -140,7 +142,8 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
       @Nullable TopicId id,
       StepFunction from,
       List<SegmentId> suspects,
-      @Nullable ProducerId producer)
+      @Nullable ProducerId producer,
+      @Nullable GroupName group)
       implements TopicRequest<Locate.Locations> {
     /** Suspects are only hints, and each is sought among the topic's ranges. */
     public Locate {
@@ -153,7 +156,17 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
     /** A reader's look-up. */
     public Locate(
         TopicName topic, @Nullable TopicId id, StepFunction from, List<SegmentId> suspects) {
-      this(topic, id, from, suspects, null);
+      this(topic, id, from, suspects, null, null);
+    }
+
+    /** A producer's look-up. */
+    public Locate(
+        TopicName topic,
+        @Nullable TopicId id,
+        StepFunction from,
+        List<SegmentId> suspects,
+        @Nullable ProducerId producer) {
+      this(topic, id, from, suspects, producer, null);
     }
 
     /**
@@ -232,6 +245,10 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   /** Moves positions over the records that retention has deleted, or an operator has given up. */
   @Tag(270)
   record SkipMissing(TopicName topic, StepFunction from) implements TopicRequest<ResolvedStart> {}
+
+  /** From its answer on, the group's members pass all that is missing now, and are not told. */
+  @Tag(271)
+  record SkipForGroup(TopicName topic, GroupName group) implements TopicRequest<Done> {}
 
   @Tag(212)
   record MeasureLag(TopicName topic, TopicId id, StepFunction from) implements TopicRequest<Lag> {

@@ -323,6 +323,11 @@ public final class TopicLeader {
               skip.topic(),
               done,
               topic -> positionResolver.skipMissing(topic, skip.from(), skip.replyTo(done)));
+      case TopicRequest.SkipForGroup skip ->
+          context
+              .leadership()
+              .propose(
+                  new TopicCommand.SkipForGroup(skip.topic(), skip.group()), skip.replyTo(done));
       case MeasureLag lag ->
           withTopic(
               lag.topic(),

@@ -87,7 +87,7 @@ public final class SegmentLocator {
                 done.<List<SegmentLocation>>delegateFailure(
                         locations ->
                             replyOrOpenSegments(request, topic, locations, attemptsLeft, done))
-                    .complete(topic.locations(request.from()));
+                    .complete(topic.locations(request.from(), request.group()));
               }
             });
     found.complete(context.topics().find(request.topic()));

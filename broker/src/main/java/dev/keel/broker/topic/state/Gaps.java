@@ -1,12 +1,16 @@
 package dev.keel.broker.topic.state;
 
+import dev.keel.common.ErrorCode;
+import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.Predecessor;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.PossibleGap;
 import dev.keel.protocol.topic.SharedFloor;
+import dev.keel.protocol.topic.TopicName;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -27,6 +31,9 @@ public final class Gaps {
 
   private final Set<PossibleGap> possible = new LinkedHashSet<>();
 
+  /** A new gap ends them all: they were given for what was missing then. */
+  private final GroupSkips skips = new GroupSkips();
+
   /** Gives the start of the next segment of each of a cursor's keys. */
   private final UnaryOperator<StepFunction> nextStarts;
 
@@ -36,6 +43,10 @@ public final class Gaps {
 
   public @Nullable Gap of(SegmentId segment) {
     return gaps.get(segment.number());
+  }
+
+  GroupSkips skips() {
+    return skips;
   }
 
   Collection<Gap> all() {
@@ -56,6 +67,7 @@ public final class Gaps {
 
   /** A segment that is cut again has one gap, from its new end. */
   void add(Gap gap) {
+    skips.clear();
     gaps.merge(
         gap.segment().number(),
         gap,
@@ -64,6 +76,7 @@ public final class Gaps {
   }
 
   void add(PossibleGap gap) {
+    skips.clear();
     possible.add(gap);
   }
 
@@ -91,10 +104,46 @@ public final class Gaps {
   }
 
   /**
+   * Why a reader, or a member of this group, may not go on; or null if nothing is missing ahead.
+   */
+  @Nullable Failure refusalOf(
+      TopicName name, Floor floor, StepFunction from, @Nullable GroupName group) {
+    StepFunction skippedFloor = skips.floorOf(group);
+    StepFunction cursor = skippedFloor == null ? from : from.raisedTo(skippedFloor);
+    String hint = group == null ? "" : " An operator does that with `keel group skip`.";
+    if (floor.hasOvertaken(cursor)) {
+      return Failure.refused(
+          ErrorCode.CURSOR_EXPIRED,
+          "Retention has deleted records of '"
+              + name
+              + "' that the cursor had not reached: skip what has expired to carry on from the oldest."
+              + hint);
+    }
+    StepFunction gapEnds = skippedFloor == null ? endsReachedBy(cursor) : StepFunction.NONE;
+    if (haveLostRecordBetween(cursor, gapEnds)) {
+      return Failure.refused(
+          ErrorCode.CURSOR_EXPIRED,
+          "The next records of '"
+              + name
+              + "' were lost with their brokers, and an operator has given them up: skip what has expired to carry on after them."
+              + hint);
+    }
+    if (floor.isAbove(cursor) || !gapEnds.isEmpty()) {
+      return Failure.refused(
+          ErrorCode.POSSIBLE_GAP,
+          "The cursor may have missed records of '"
+              + name
+              + "', which only brokers that were lost could tell: skip what has expired to carry on."
+              + hint);
+    }
+    return null;
+  }
+
+  /**
    * Whether a lost record certainly lies between a cursor and these ends. Nobody knows the lost
    * records' keys, so only a cursor with all of a gap's keys has certainly missed one.
    */
-  boolean haveLostRecordBetween(StepFunction cursor, StepFunction ends) {
+  private boolean haveLostRecordBetween(StepFunction cursor, StepFunction ends) {
     return gaps.values().stream()
         .anyMatch(
             gap ->

@@ -4,11 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.broker.topic.producers.ProducerTable;
-import dev.keel.common.ErrorCode;
+import dev.keel.common.Done;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
@@ -270,7 +271,15 @@ public final class Topic {
    * The next segment for each key of {@code from}; or a refusal, if records ahead of it are gone.
    */
   public Result<List<SegmentLocation>> locations(StepFunction from) {
-    Failure refusal = refusalOf(from);
+    return locations(from, null);
+  }
+
+  /** The same for a member, who passes what an operator has skipped for its group. */
+  public Result<List<SegmentLocation>> locations(StepFunction from, @Nullable GroupName group) {
+    Failure refusal =
+        isOfAnotherHistory(from)
+            ? DecodedCursor.TAKEN_BACK
+            : gaps.refusalOf(name, floor, from, group);
     if (refusal != null) {
       return Result.failed(refusal);
     }
@@ -303,33 +312,9 @@ public final class Topic {
     return Result.ok(locations);
   }
 
-  private @Nullable Failure refusalOf(StepFunction cursor) {
-    if (isOfAnotherHistory(cursor)) {
-      return DecodedCursor.TAKEN_BACK;
-    }
-    if (floor.hasOvertaken(cursor)) {
-      return Failure.refused(
-          ErrorCode.CURSOR_EXPIRED,
-          "Retention has deleted records of '"
-              + name
-              + "' that the cursor had not reached: skip what has expired to carry on from the oldest.");
-    }
-    StepFunction gapEnds = gaps.endsReachedBy(cursor);
-    if (gaps.haveLostRecordBetween(cursor, gapEnds)) {
-      return Failure.refused(
-          ErrorCode.CURSOR_EXPIRED,
-          "The next records of '"
-              + name
-              + "' were lost with their brokers, and an operator has given them up: skip what has expired to carry on after them.");
-    }
-    if (floor.isAbove(cursor) || !gapEnds.isEmpty()) {
-      return Failure.refused(
-          ErrorCode.POSSIBLE_GAP,
-          "The cursor may have missed records of '"
-              + name
-              + "', which only brokers that were lost could tell: skip what has expired to carry on.");
-    }
-    return null;
+  Result<Done> skipFor(GroupName group) {
+    gaps.skips().put(group, floor());
+    return Result.ok(Done.DONE);
   }
 
   void alter(TopicSettings changed) {
@@ -470,6 +455,8 @@ public final class Topic {
     sealedSegments.save(name, out);
     gaps.all().forEach(gap -> out.accept(new TopicSnapshotItem.Lost(name, gap)));
     gaps.possible().forEach(gap -> out.accept(new TopicSnapshotItem.PossiblyLost(name, gap)));
+    gaps.skips()
+        .forEach((group, at) -> out.accept(new TopicSnapshotItem.GroupSkip(name, group, at)));
     if (!floor.isExact()) {
       out.accept(new TopicSnapshotItem.InexactFloor(name, floor));
     }

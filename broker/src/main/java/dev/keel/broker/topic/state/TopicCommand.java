@@ -4,6 +4,7 @@ import dev.keel.broker.clock.MajorityTime;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Placement;
@@ -189,6 +190,9 @@ public sealed interface TopicCommand {
   /** Shortens these sealed segments to the ends of their longest surviving copies. */
   @Tag(23)
   record CutSegments(TopicId topic, Map<SegmentId, Long> ends) implements TopicCommand {}
+
+  @Tag(218)
+  record SkipForGroup(TopicName topic, GroupName group) implements TopicCommand {}
 
   @Tag(46)
   record Recover(RecoveryStep step) implements TopicCommand {}

@@ -5,6 +5,7 @@ import dev.keel.common.Bytes;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.PossibleGap;
@@ -53,6 +54,11 @@ public sealed interface TopicSnapshotItem {
 
   @Tag(171)
   record PossiblyLost(TopicName topic, PossibleGap gap) implements TopicSnapshotItem {}
+
+  /** It follows the topic's gaps, since adding one ends every skip. */
+  @Tag(218)
+  record GroupSkip(TopicName topic, GroupName group, StepFunction floor)
+      implements TopicSnapshotItem {}
 
   @Tag(150)
   record InexactFloor(TopicName topic, Floor floor) implements TopicSnapshotItem {}

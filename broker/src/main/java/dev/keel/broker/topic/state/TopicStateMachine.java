@@ -214,6 +214,8 @@ public final class TopicStateMachine {
         yield APPLIED;
       }
       case TopicCommand.CutSegments cut -> editor.cut(cut);
+      case TopicCommand.SkipForGroup(var name, var group) ->
+          find(name).then(topic -> topic.skipFor(group));
       case TopicCommand.DateSegments date -> {
         clock = clock.raisedTo(date.uptimeMillis());
         yield editor.date(date);
@@ -566,6 +568,8 @@ public final class TopicStateMachine {
           requireNonNull(byName.get(topic)).gaps().add(gap);
       case TopicSnapshotItem.PossiblyLost(var topic, var gap) ->
           requireNonNull(byName.get(topic)).gaps().add(gap);
+      case TopicSnapshotItem.GroupSkip(var topic, var group, var floor) ->
+          requireNonNull(byName.get(topic)).gaps().skips().put(group, floor);
       case TopicSnapshotItem.InexactFloor(var topic, var floor) ->
           requireNonNull(byName.get(topic)).restore(floor);
       case TopicSnapshotItem.Skipped(var topic, var skip) ->

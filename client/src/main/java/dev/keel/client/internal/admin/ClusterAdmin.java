@@ -377,6 +377,11 @@ public final class ClusterAdmin {
                             new DeleteGroup(found.name(), found.token().generation()), done))));
   }
 
+  /** Lets a group's members pass all that is missing in its topics now, and gives those topics. */
+  public CompletableFuture<List<TopicName>> skipForGroup(String group) {
+    return session.submit(done -> GroupSkip.run(session, new GroupName(group), done));
+  }
+
   private void init(List<Address> seeds, ClusterRequest.Init request, Callback<ClusterView> done) {
     session
         .connections()

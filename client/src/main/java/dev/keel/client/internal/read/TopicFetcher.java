@@ -118,9 +118,7 @@ final class TopicFetcher {
   void recheck(Callback<Done> done) {
     if (halted && !unlocated.isEmpty()) {
       session.call(
-          new Locate(topic, id, unlocated, List.of()),
-          RECHECK_TIMEOUT,
-          done.delegateFailure(found -> done.ok(Done.DONE)));
+          lookUp(List.of()), RECHECK_TIMEOUT, done.delegateFailure(found -> done.ok(Done.DONE)));
     } else {
       done.ok(Done.DONE);
     }
@@ -235,7 +233,7 @@ final class TopicFetcher {
       located(locations, true);
       return;
     }
-    var request = new Locate(topic, id, unlocated, List.copyOf(failedSegments));
+    var request = lookUp(List.copyOf(failedSegments));
     failedSegments.clear();
     session.call(
         request,
@@ -246,6 +244,12 @@ final class TopicFetcher {
                 .complete(result);
           }
         });
+  }
+
+  private Locate lookUp(List<SegmentId> suspects) {
+    var member = dispatcher.memberToken();
+    return new Locate(
+        topic, id, unlocated, suspects, null, member == null ? null : member.memberRef().group());
   }
 
   private void located(Locate.Locations found, boolean remembered) {

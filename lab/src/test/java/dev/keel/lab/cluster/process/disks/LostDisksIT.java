@@ -128,8 +128,9 @@ class LostDisksIT {
         .containsExactly("a\ta1", "a\ta2", "a\ta3");
     CommandResult member = operator.attempt("consume arrivals --group billing --max 2");
     assertThat(member.stdout().lines()).containsExactly("a\ta2");
-    assertThat(member.stderr()).contains("may be missing");
-    assertThat(operator.run("consume arrivals --group billing --max 1 --skip-expired").lines())
+    assertThat(member.stderr()).contains("may be missing", "keel group skip billing");
+    assertThat(operator.run("group skip billing").stdout()).contains("arrivals");
+    assertThat(operator.run("consume arrivals --group billing --max 1").lines())
         .containsExactly("a\ta3");
   }
 }

@@ -208,6 +208,7 @@ class KeelProtocolAccessTest {
         row(new TopicRequest.Split(TOPIC, NO_TOPIC, 0, KeyRange.ALL), topic(ADMIN)),
         row(new TopicRequest.Merge(TOPIC, NO_TOPIC, 0, KeyRange.ALL), topic(ADMIN)),
         row(new TopicRequest.Revive(TOPIC, NO_TOPIC, List.of()), topic(ADMIN)),
+        row(new TopicRequest.SkipForGroup(TOPIC, GROUP), topic(ADMIN)),
         row(new TopicRequest.FenceResends(tail, List.of(), 0, 0), topic(ADMIN)),
         row(new TopicRequest.DiscardOrphans(tail), topic(ADMIN)),
         row(
