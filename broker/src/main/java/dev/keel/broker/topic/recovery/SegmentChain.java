@@ -49,13 +49,12 @@ import org.jspecify.annotations.Nullable;
  * <p>What a copy has beyond that end is kept as a possible tail.
  */
 final class SegmentChain {
-  /** What a later segment says of one, and a time that is no earlier than its records. */
-  private record Named(Predecessor segment, long notAfterMillis) {}
-
   private final Topic topic;
   private final TopicCopies copies;
   private final Map<Long, SealedSegment> known = new HashMap<>();
-  private final Map<Long, Named> named = new HashMap<>();
+
+  /** What a later segment says of each. */
+  private final Map<Long, Predecessor> named = new HashMap<>();
 
   /** The keys of every segment that anything mentions, by number. */
   private final NavigableMap<Long, KeyRange> keys = new TreeMap<>();
@@ -74,7 +73,7 @@ final class SegmentChain {
 
   private Iterator<Runnable> steps = Collections.emptyIterator();
 
-  SegmentChain(Topic topic, TopicCopies copies, long nowMillis) {
+  SegmentChain(Topic topic, TopicCopies copies) {
     this.topic = topic;
     this.copies = copies;
     topic
@@ -83,7 +82,7 @@ final class SegmentChain {
             range -> range.predecessors().forEach(before -> last.put(before.number(), before)));
     List<SegmentPage> pages = topic.sealedSegments().pages().toList();
     pages.forEach(page -> addPass(page::segments, this::noteKnown));
-    addPass(copies.segments()::values, segment -> noteFound(segment, nowMillis));
+    addPass(copies.segments()::values, this::noteFound);
     addPass(keys::descendingKeySet, this::noteIfFollowed);
     addPass(keys::keySet, this::addFindings);
   }
@@ -135,12 +134,11 @@ final class SegmentChain {
     keys.put(sealed.id().number(), sealed.segment().keys());
   }
 
-  private void noteFound(SegmentCopies found, long nowMillis) {
+  private void noteFound(SegmentCopies found) {
     Segment segment = found.segment();
     keys.put(segment.id().number(), segment.keys());
-    long notAfter = found.endOn(1) > segment.start() ? found.lastTimestampMillis() : nowMillis;
     for (Predecessor before : found.descriptor().predecessors()) {
-      named.put(before.number(), new Named(before, notAfter));
+      named.put(before.number(), before);
       keys.put(before.number(), before.keys());
     }
   }
@@ -166,16 +164,13 @@ final class SegmentChain {
   private List<Finding> examine(long number, boolean followed) {
     SegmentCopies found = copies.segments().get(number);
     SealedSegment sealed = known.get(number);
-    Named word = named.get(number);
+    Predecessor word = named.get(number);
     boolean settled = followed || topic.gaps().of(idOf(number)) != null;
-    Predecessor extent =
-        word != null
-            ? word.segment()
-            : sealed != null ? extentOf(sealed.segment(), sealed.end()) : null;
+    Predecessor extent = word != null ? word : sealed != null ? extentOf(sealed) : null;
     if (sealed == null
         && (settled
             || isBelowFloor(
-                extent != null ? extent : extentOf(requireNonNull(found).segment(), 0)))) {
+                extent != null ? extent : extentOf(requireNonNull(found).segment(), 0, 0)))) {
       return List.of();
     } else if (extent == null && copies.wasDeleted(number)) {
       return List.of();
@@ -187,15 +182,15 @@ final class SegmentChain {
     } else if (sealed != null && (settled || found == null)) {
       return relocate(sealed, found);
     } else if (found == null) {
-      return missing(requireNonNull(word), requireNonNull(word).segment().start());
+      return missing(requireNonNull(word), requireNonNull(word).start());
     }
     return seal(found, sealed, word);
   }
 
   private List<Finding> seal(
-      SegmentCopies found, @Nullable SealedSegment sealed, @Nullable Named word) {
+      SegmentCopies found, @Nullable SealedSegment sealed, @Nullable Predecessor word) {
     Segment segment = found.segment();
-    long agreed = word != null ? word.segment().end() : endOfUnnamed(found, sealed);
+    long agreed = word != null ? word.end() : endOfUnnamed(found, sealed);
     long end = Math.min(agreed, found.endOn(1));
     List<Finding> result = new ArrayList<>();
     last.remove(segment.id().number());
@@ -203,17 +198,18 @@ final class SegmentChain {
       // The survivor's seal recorded the longer copies, and it has any verdict on them.
       return relocate(sealed, found);
     } else if (end > segment.start()) {
-      result.add(found.sealedAt(end));
-      keep(extentOf(segment, end));
+      Finding.Sealed kept = found.sealedAt(end);
+      result.add(kept);
+      keep(extentOf(kept.segment()));
     } else if (sealed != null) {
       result.add(new Finding.Empty(segment.id()));
     }
     result.addAll(tails(segment.id(), end, found.reachingBeyond(end)));
     if (end < agreed) {
-      Named whole =
+      Predecessor whole =
           word != null
               ? word
-              : new Named(extentOf(segment, agreed), requireNonNull(sealed).lastTimestampMillis());
+              : extentOf(segment, agreed, requireNonNull(sealed).lastTimestampMillis());
       result.addAll(missing(whole, end));
     } else if (word == null) {
       result.addAll(tails(segment.id(), end, copies.absent()));
@@ -245,7 +241,10 @@ final class SegmentChain {
   /** With no whole copy but a replica that is lost, it is left for an operator to revive. */
   private List<Finding> relocate(SealedSegment sealed, @Nullable SegmentCopies found) {
     Gap gap = topic.gaps().of(sealed.id());
-    keep(extentOf(sealed.segment(), gap == null ? sealed.end() : gap.to()));
+    keep(
+        gap == null
+            ? extentOf(sealed)
+            : extentOf(sealed.segment(), gap.to(), gap.lastTimestampMillis()));
     List<DiskId> whole = found == null ? List.of() : found.intactUpTo(sealed.end());
     List<DiskId> holders = found == null ? List.of() : found.reachingBeyond(0);
     List<DiskId> unlisted =
@@ -270,14 +269,13 @@ final class SegmentChain {
     return result;
   }
 
-  private List<Finding> missing(Named word, long from) {
-    Predecessor segment = word.segment();
+  private List<Finding> missing(Predecessor segment, long from) {
     SegmentId id = idOf(segment.number());
     follow(segment);
     List<Finding> result = new ArrayList<>(tails(id, from, copies.absent()));
     result.add(
         new Finding.Missing(
-            new Gap(id, segment.keys(), from, segment.end(), word.notAfterMillis())));
+            new Gap(id, segment.keys(), from, segment.end(), segment.lastTimestampMillis())));
     return result;
   }
 
@@ -307,8 +305,13 @@ final class SegmentChain {
     return new SegmentId(topic.id(), number);
   }
 
-  private static Predecessor extentOf(Segment segment, long end) {
-    return new Predecessor(segment.id().number(), segment.keys(), segment.start(), end);
+  private static Predecessor extentOf(SealedSegment sealed) {
+    return extentOf(sealed.segment(), sealed.end(), sealed.lastTimestampMillis());
+  }
+
+  private static Predecessor extentOf(Segment segment, long end, long lastTimestampMillis) {
+    return new Predecessor(
+        segment.id().number(), segment.keys(), segment.start(), end, lastTimestampMillis);
   }
 
   private static boolean overlap(KeySet keys, KeyRange range) {

@@ -66,7 +66,7 @@ final class TopicRebuild {
     this.copies = copies;
     this.nowMillis = context.loop().wallMillis();
     this.withoutNames = copies.sealedWithoutNames();
-    this.chain = new SegmentChain(topic, copies, nowMillis);
+    this.chain = new SegmentChain(topic, copies);
   }
 
   void run(Callback<Done> done) {

@@ -3,6 +3,7 @@ package dev.keel.broker.topic.state;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Predecessor;
 import dev.keel.protocol.segment.Segment;
@@ -65,9 +66,11 @@ public record ActiveRange(
   }
 
   /** What its successors follow, if it ends there. */
-  List<Predecessor> predecessorsAfter(long end) {
-    return end > segment.start()
-        ? List.of(new Predecessor(id().number(), keys(), segment.start(), end))
+  List<Predecessor> predecessorsAfter(CopySummary last) {
+    return last.end() > segment.start()
+        ? List.of(
+            new Predecessor(
+                id().number(), keys(), segment.start(), last.end(), last.lastTimestampMillis()))
         : predecessors;
   }
 

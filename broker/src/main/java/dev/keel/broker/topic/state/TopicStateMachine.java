@@ -368,7 +368,7 @@ public final class TopicStateMachine {
       ActiveRange range = ending.get(i);
       CopySummary summary = finish.ends().get(i);
       recordSealed(topic, range, summary);
-      predecessors.addAll(range.predecessorsAfter(summary.end()));
+      predecessors.addAll(range.predecessorsAfter(summary));
       // Lost replicas may have shown readers positions beyond a revived segment's end.
       long end = range.reviving() ? range.segment().positionLimit() : summary.end();
       start = Math.max(start, Math.max(range.segment().start(), end));

@@ -150,7 +150,7 @@ class SegmentChainTest {
       found(number, number - 1, before(number - 1, number - 2, number - 1), number, number);
     }
 
-    var chain = new SegmentChain(topic(), copies, 0);
+    var chain = new SegmentChain(topic(), copies);
     int chained = 0;
     for (boolean finished = false; !finished; chained = chain.findings().size()) {
       finished = chain.advance(10);
@@ -165,7 +165,7 @@ class SegmentChainTest {
   private void assertRebuiltAs(Tuple... segments) {
     for (int attempt = 0; attempt < 2; attempt++) {
       apply(new TopicCommand.Recover(new RecoveryStep.Declare(ID, NAME, TopicSettings.DEFAULT)));
-      var chain = new SegmentChain(topic(), copies, 0);
+      var chain = new SegmentChain(topic(), copies);
       assertThat(chain.advance(Integer.MAX_VALUE)).isTrue();
       for (List<Finding> findings : chain.findings()) {
         apply(new TopicCommand.Recover(new RecoveryStep.Adopt(ID, findings)));
@@ -197,7 +197,7 @@ class SegmentChainTest {
   }
 
   private static Predecessor before(long number, long start, long end) {
-    return new Predecessor(number, KeyRange.ALL, start, end);
+    return new Predecessor(number, KeyRange.ALL, start, end, 0);
   }
 
   private static CopySummary summary(long end) {

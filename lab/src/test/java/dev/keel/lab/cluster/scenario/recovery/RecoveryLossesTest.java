@@ -35,6 +35,7 @@ import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.Notice;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -188,6 +189,37 @@ class RecoveryLossesTest {
 
     assertThat(new SkippingReader(cluster, TOPIC, Start.EARLIEST).eventsUpTo("a4"))
         .containsSubsequence("a2", "CURSOR_EXPIRED", "a4");
+  }
+
+  @Test
+  void aStartFromATimeIsToldOfALostSegmentOnlyIfThatReachedTheTime() {
+    List<SimBroker> lost = vnode.replicas();
+    vnode.rollUntil(TOPIC, lost::containsAll);
+    Instant beforeTheLost = afterASecond();
+    vnode.publish(TOPIC, "a2");
+    vnode.rollUntil(TOPIC, on -> !lost.containsAll(on));
+    Instant afterTheLost = afterASecond();
+    vnode.publish(TOPIC, "a3");
+    Instant later = afterASecond();
+    vnode.publish(TOPIC, "a4");
+
+    vnode.loseAll();
+    vnode.recover();
+
+    assertThat(eventsFrom(later)).startsWith("a4");
+    assertThat(eventsFrom(afterTheLost)).startsWith("a3", "a4");
+    assertThat(eventsFrom(beforeTheLost)).startsWith("CURSOR_EXPIRED", "a3", "a4");
+  }
+
+  private Instant afterASecond() {
+    cluster.runFor(Duration.ofSeconds(1));
+    Instant now = Instant.ofEpochMilli(cluster.world().wallMillis());
+    cluster.runFor(Duration.ofSeconds(1));
+    return now;
+  }
+
+  private List<String> eventsFrom(Instant time) {
+    return new SkippingReader(cluster, TOPIC, Start.at(time)).eventsUpTo("a4");
   }
 
   /** The disks that are left are the same in both cases. */
