@@ -13,8 +13,10 @@ import dev.keel.protocol.topic.SharedFloor;
 import dev.keel.protocol.topic.TopicName;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -51,6 +53,13 @@ public final class Gaps {
 
   Collection<Gap> all() {
     return gaps.values();
+  }
+
+  /** A group keeps these keys with one member, who can then be told that the loss is certain. */
+  List<SharedFloor> lastOfEachRange() {
+    Map<KeyRange, SharedFloor> last = new LinkedHashMap<>();
+    gaps.values().forEach(gap -> last.put(gap.keys(), new SharedFloor(gap.keys(), gap.to())));
+    return List.copyOf(last.values());
   }
 
   Collection<PossibleGap> possible() {

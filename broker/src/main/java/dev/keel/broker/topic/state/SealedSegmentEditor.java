@@ -106,6 +106,7 @@ final class SealedSegmentEditor {
     Segment segment = whole.segment();
     long end = Math.max(segment.start(), copyEnd);
     topic.producers().doubtSealed();
+    topic.noteLayoutChange(topics.nextLayoutVersion(), false); // It has a new shared floor.
     topic
         .gaps()
         .add(new Gap(whole.id(), segment.keys(), end, whole.end(), whole.lastTimestampMillis()));

@@ -242,7 +242,8 @@ public final class Topic {
         id,
         layoutVersion,
         ranges.values().stream().map(ActiveRange::keys).toList(),
-        sharedFloors.stream()
+        Stream.of(sharedFloors, floor.unread(), gaps.lastOfEachRange())
+            .flatMap(List::stream)
             .filter(shared -> !rangeAt(shared.keys().from()).keys().contains(shared.keys()))
             .toList());
   }

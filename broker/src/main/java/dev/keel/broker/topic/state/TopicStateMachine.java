@@ -467,6 +467,9 @@ public final class TopicStateMachine {
     Floor floor =
         expire.unread().stream().map(Floor::over).reduce(Floor.exactly(expire.floor()), Floor::max);
     List<SealedSegment> gone = topic.expire(expire.segments(), floor);
+    if (!expire.unread().isEmpty()) {
+      topic.noteLayoutChange(++layoutVersion, false); // It has a new shared floor.
+    }
     long lowest = topic.lowestNumber();
     Map<DiskId, Long> lowestKept = new HashMap<>();
     for (SealedSegment old : gone) {

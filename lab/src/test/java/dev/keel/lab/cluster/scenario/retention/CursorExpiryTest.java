@@ -94,6 +94,21 @@ class CursorExpiryTest {
   }
 
   @Test
+  void aGroupThatIsBelowItOnAllKeysIsToldSoThoughItHasTwoMembers() {
+    SimCluster large = new SimCluster(6, 9, StorageSettings.DEFAULT);
+    String topic = dropUnreadSegment(large);
+    String group = topic; // So its vnode has a majority too.
+    Start unread =
+        Start.from(new DecodedCursor(Map.of(large.describe(topic).id(), StepFunction.ZERO), null));
+    var first = large.await(large.client().join(group, List.of(topic), unread));
+    large.await(large.client().join(group, List.of(topic), unread));
+    large.runFor(Duration.ofSeconds(2));
+
+    assertThat(large.awaitFailure(first.poll(1, Duration.ofSeconds(5))).code())
+        .isEqualTo(ErrorCode.CURSOR_EXPIRED);
+  }
+
+  @Test
   void aFailureOfLongAgoDoesNotCountTowardsThatMinute() {
     SimCluster large = new SimCluster(6, 9, StorageSettings.DEFAULT);
     String topic = loseExpiredSegment(large);
