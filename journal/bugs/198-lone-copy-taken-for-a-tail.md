@@ -8,8 +8,10 @@
 
 **Fix:** a lone copy has no tail if the lost segment began below its limit, since [a seal that may leave one jumps](169-tail-takes-lost-ids.md). For the other cases, a replica notes the sealed end in its descriptor when it completes its copy.
 
-A lone copy that was never completed, before a jump and a lost successor, is still orphaned. Its disk is the same whether its last records were acknowledged, or were sent again to a later segment. To keep them could store a record twice.
+A replica that was down never completes its copy, and its disk is the same whether its last records were acknowledged or were sent again. So the descriptors of all later segments name a segment, with its end, for as long as any replica has yet to complete it. Either the lone copy knows the end, or the next segment that survives does.
 
-**Test:** `RecoveryLossesTest.aLoneCopyWhoseSuccessorHasNoneIsRead`, and `SegmentChainTest.aLoneCopy*`.
+A descriptor names the oldest 64 such segments. A key has about one for each broker that is down, since such a broker gets no new segment. A recovery's own segments name only the last.
 
-**Cost:** each replica writes a segment's descriptor once more, under the flush that completes its copy. Format: a field of `SegmentDescriptor`.
+**Test:** `RecoveryLossesTest.aLoneCopy*`, and `SegmentChainTest.aLoneCopy*`.
+
+**Cost:** each replica writes a segment's descriptor once more, under the flush that completes its copy. While a broker is down, some descriptors have one more predecessor. Format: a field of `SegmentDescriptor`.

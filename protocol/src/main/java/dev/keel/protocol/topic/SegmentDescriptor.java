@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * copies if its vnode is lost. All of it has been committed.
  *
  * @param layoutVersion tells which is the later of two topics of one name
- * @param predecessors for each of its keys that has had any, the last segment with records. Their
- *     keys may overlap, and then the higher number counts
+ * @param predecessors for each of its keys that has had any, the last segment with records; and
+ *     earlier ones that a replica had yet to complete. Their keys may overlap, and then the higher
+ *     number counts
  * @param hasNames whether the topic knew any producer by name. If not, a recovery need not search
  *     the predecessors for any
  * @param possibleGaps those between its predecessors and it

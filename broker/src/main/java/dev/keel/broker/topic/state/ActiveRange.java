@@ -9,6 +9,7 @@ import dev.keel.protocol.segment.Predecessor;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,9 @@ public record ActiveRange(
     boolean reviving,
     List<Predecessor> predecessors)
     implements ReplicatedSegment {
+  /** A broker that is down gets no new segment, so a key has about one for each such broker. */
+  private static final int MAX_INCOMPLETE = 64;
+
   public KeyRange keys() {
     return segment.keys();
   }
@@ -65,13 +69,20 @@ public record ActiveRange(
     return survivors(map).size() < placement().majority();
   }
 
-  /** What its successors follow, if it ends there. */
-  List<Predecessor> predecessorsAfter(CopySummary last) {
-    return last.end() > segment.start()
-        ? List.of(
-            new Predecessor(
-                id().number(), keys(), segment.start(), last.end(), last.lastTimestampMillis()))
-        : predecessors;
+  /**
+   * What its successors follow, if it ends there. They name an earlier segment too while a replica
+   * has not learnt where that ended, or a recovery could not tell its copy from a tail.
+   */
+  List<Predecessor> predecessorsAfter(CopySummary last, Predicate<Predecessor> incomplete) {
+    if (last.end() <= segment.start()) {
+      return predecessors;
+    }
+    var own =
+        new Predecessor(
+            id().number(), keys(), segment.start(), last.end(), last.lastTimestampMillis());
+    return Stream.concat(
+            predecessors.stream().filter(incomplete).limit(MAX_INCOMPLETE), Stream.of(own))
+        .toList();
   }
 
   ActiveRange sealedBy(SealPlan plan) {

@@ -368,7 +368,8 @@ public final class TopicStateMachine {
       ActiveRange range = ending.get(i);
       CopySummary summary = finish.ends().get(i);
       recordSealed(topic, range, summary);
-      predecessors.addAll(range.predecessorsAfter(summary));
+      predecessors.addAll(
+          range.predecessorsAfter(summary, before -> isBeingCompleted(topic, before)));
       // Lost replicas may have shown readers positions beyond a revived segment's end.
       long end = range.reviving() ? range.segment().positionLimit() : summary.end();
       start = Math.max(start, Math.max(range.segment().start(), end));
@@ -389,6 +390,13 @@ public final class TopicStateMachine {
     topic.open(plan, finish.placements(), start, notBeforeMillis, predecessors);
     producers.sealed(topic);
     return APPLIED;
+  }
+
+  private boolean isBeingCompleted(Topic topic, Predecessor segment) {
+    SealedSegment sealed = sealed(new SegmentId(topic.id(), segment.number()));
+    return sealed != null
+        && sealed.replicas().stream()
+            .anyMatch(disk -> replicaTasks.isCompleting(disk, sealed.id()));
   }
 
   private static Result<Done> allowRevival(Topic topic, TopicCommand.AllowRevival allow) {

@@ -191,6 +191,31 @@ class RecoveryLossesTest {
         .containsSubsequence("a2", "CURSOR_EXPIRED", "a4");
   }
 
+  /**
+   * Its holder is down from before the seal until the vnode is lost, so it never learns the end.
+   */
+  @Test
+  void aLoneCopyThatWasNeverCompletedIsReadUpToItsSeal() {
+    List<SimBroker> lost = vnode.replicas();
+    SimBroker holder =
+        vnode
+            .rollUntil(TOPIC, on -> !lost.containsAll(on) && lost.containsAll(on.subList(1, 3)))
+            .getFirst();
+    vnode.publish(TOPIC, "a2");
+    holder.machine().kill();
+    vnode.rollUntil(TOPIC, lost::containsAll);
+    vnode.publish(TOPIC, "a3");
+    vnode.rollUntil(TOPIC, on -> !lost.containsAll(on));
+    vnode.publish(TOPIC, "a4");
+
+    lost.forEach(broker -> broker.machine().cutPower());
+    holder.start();
+    vnode.awaitLost(lost);
+    vnode.recover();
+
+    assertThat(eventsFrom(Instant.EPOCH)).containsSubsequence("a2", "CURSOR_EXPIRED", "a4");
+  }
+
   @Test
   void aStartFromATimeIsToldOfALostSegmentOnlyIfThatReachedTheTime() {
     List<SimBroker> lost = vnode.replicas();
