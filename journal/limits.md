@@ -69,7 +69,7 @@ The ids are those of [the list of promises](../checks/promises.md).
 | W9 | A lost broker's return disturbs members; other clients wait 5 to 8 s | open | As row 32. The late leaderships are no bug: see "A return is over in 5 s" |
 | W10 | A false orphaned tail after a lost broker returns | fixed | 21: `OrphanedTailTest.norIfAPeerIsLostBeforeTheAudit` |
 | W11 | A tenth of the brief's rate was run; the flood test does not pass | no bug | Both are speed. In `flood --secure` no broker stopped and no call failed; it misses only its target for p99 |
-| W12 | A cursor from the future | open | 104 is fixed. 200 is open, for the unacknowledged tail of an offline range |
+| W12 | A cursor from the future | fixed | 104, and 200 for the unacknowledged tail of an offline range |
 | W13 | A Raft group that has lost its majority is not rebuilt; two zones do not survive one's loss | fixed | 43 and 130: `keel cluster recover`. With two zones no placement of three replicas keeps a majority in each, so that loss needs the command, and gives up what only the lost zone had. Not run with zones |
 
 ## Promises that had been narrowed

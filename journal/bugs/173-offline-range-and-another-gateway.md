@@ -7,9 +7,8 @@ Every fetch and commit with its cursor then failed as `UNAVAILABLE`, also for he
 
 **Cause:** a gateway has neither a cached position nor a [signed end](104-commit-from-the-future.md) for what another one delivered. So the topic was asked, and it needed the range's writer.
 
-**Fix:** while a range lacks a majority, its surviving copy vouches for the positions that it holds (`PositionResolver.checkAtSurvivor`). A revival keeps those records too.
-If that copy lags behind the cursor, the member must still wait, or fetch with no cursor. That is rare, since a writer waits up to 20 ms for its third replica.
+**Fix:** the member's cursor carries the signed ends. At first the surviving copy vouched for its positions, which was [200](200-forged-cursor-in-an-offline-range.md).
 
 **Test:** `SignedEndTest.anOfflineRange*`.
 
-**Cost:** while a range is offline, a cursor that was made by hand can cover records that its survivor holds and that were never acknowledged. No cursor that Keel gave out does ([200](200-forged-cursor-in-an-offline-range.md)).
+**Cost:** that of 200.

@@ -4,6 +4,8 @@ import dev.keel.common.Bytes;
 import dev.keel.protocol.access.Hmac;
 import dev.keel.protocol.cursor.SignedEnd;
 import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.runtime.access.Authenticator;
 import java.nio.ByteBuffer;
@@ -30,7 +32,30 @@ public final class EndSigner {
     return new SignedEnd(topic, range, end, signature(keys.getFirst(), topic, range, end));
   }
 
-  public boolean verifies(SignedEnd signedEnd) {
+  /**
+   * The ends that are proven for these positions' keys. It stops at an end that is forged or out of
+   * order, which bounds its work.
+   */
+  public StepFunction provenBy(List<SignedEnd> signedEnds, StepFunction positions) {
+    StepFunction.Builder proven = new StepFunction.Builder();
+    long reached = 0;
+    for (SignedEnd signedEnd : signedEnds) {
+      KeyRange keys = signedEnd.keys();
+      if (keys.from() < reached) {
+        break;
+      }
+      reached = keys.to();
+      if (!KeySet.of(keys).select(positions).isEmpty()) {
+        if (!verifies(signedEnd)) {
+          break;
+        }
+        proven.add(keys.from(), keys.to(), signedEnd.end());
+      }
+    }
+    return proven.build();
+  }
+
+  private boolean verifies(SignedEnd signedEnd) {
     return keys.stream()
         .anyMatch(
             key ->

@@ -9,8 +9,6 @@ import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.cursor.SignedEnd;
 import dev.keel.protocol.group.MemberRef;
-import dev.keel.protocol.keys.KeyRange;
-import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
@@ -63,10 +61,11 @@ final class CommitVerifier {
       StepFunction advanced = advance.to().above(topic.committed());
       // A signed end outlives a restore, so it proves nothing beyond a jump of the positions.
       StepFunction near = topic.committed().map(position -> position + Segment.MAX_RECORDS);
-      StepFunction proven = provenBy(signedEnds.getOrDefault(id, List.of()), advanced);
+      List<SignedEnd> ends = signedEnds.getOrDefault(id, List.of());
+      StepFunction proven = signer.provenBy(ends, advanced);
       StepFunction unproven = advanced.above(proven.combine(near, Math::min));
       if (!unproven.isEmpty()) {
-        checks.add(new CheckAcknowledged(topic.topic(), id, unproven));
+        checks.add(new CheckAcknowledged(topic.topic(), id, unproven, ends));
       }
     }
     if (checks.isEmpty()) {
@@ -84,26 +83,6 @@ final class CommitVerifier {
     } else {
       ahead.followers.add(next);
     }
-  }
-
-  /** It stops at an end that is forged or out of order, which bounds its work. */
-  private StepFunction provenBy(List<SignedEnd> signedEnds, StepFunction advanced) {
-    StepFunction.Builder proven = new StepFunction.Builder();
-    long reached = 0;
-    for (SignedEnd signedEnd : signedEnds) {
-      KeyRange keys = signedEnd.keys();
-      if (keys.from() < reached) {
-        break;
-      }
-      reached = keys.to();
-      if (!KeySet.of(keys).select(advanced).isEmpty()) {
-        if (!signer.verifies(signedEnd)) {
-          break;
-        }
-        proven.add(keys.from(), keys.to(), signedEnd.end());
-      }
-    }
-    return proven.build();
   }
 
   private void ask(MemberRef member, List<CheckAcknowledged> checks, Callback<Done> done) {

@@ -114,7 +114,8 @@ final class VnodeLeader {
                 context.replicas(),
                 context.retries(),
                 context.events(),
-                context.view()));
+                context.view()),
+            context.endSigner());
     this.coordinator =
         new Coordinator(
             context.loop(),

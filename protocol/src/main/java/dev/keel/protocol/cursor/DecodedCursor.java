@@ -23,6 +23,7 @@ import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.TopicName;
 import java.nio.ByteBuffer;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +35,13 @@ import org.jspecify.annotations.Nullable;
  * and a cursor names no range, segment or broker, so no split, merge or move can make it wrong.
  *
  * @param issuer set if a group's member was given this cursor
+ * @param signedEnds vouch for a member's uncommitted positions at whichever gateway it goes on
  */
 public record DecodedCursor(
-    Map<TopicId, StepFunction> positions, DecodedCursor.@Nullable Issuer issuer) implements Cursor {
+    Map<TopicId, StepFunction> positions,
+    DecodedCursor.@Nullable Issuer issuer,
+    List<SignedEnd> signedEnds)
+    implements Cursor {
   /** In one topic. Reading leaves about a step for each range, so only a forgery has more. */
   public static final int MAX_STEPS = 16 * TopicSettings.MAX_RANGES;
 
@@ -55,6 +60,13 @@ public record DecodedCursor(
 
   public DecodedCursor(
       Map<TopicId, StepFunction> positions, DecodedCursor.@Nullable Issuer issuer) {
+    this(positions, issuer, List.of());
+  }
+
+  public DecodedCursor(
+      Map<TopicId, StepFunction> positions,
+      DecodedCursor.@Nullable Issuer issuer,
+      List<SignedEnd> signedEnds) {
     positions.forEach(
         (topic, steps) -> {
           requireNonNull(topic);
@@ -62,6 +74,7 @@ public record DecodedCursor(
         });
     this.positions = positions;
     this.issuer = issuer;
+    this.signedEnds = signedEnds;
   }
 
   /**

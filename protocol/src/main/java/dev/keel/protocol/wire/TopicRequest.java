@@ -5,6 +5,7 @@ import dev.keel.common.TopicSettings;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
+import dev.keel.protocol.cursor.SignedEnd;
 import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.keys.KeyRange;
@@ -263,10 +264,20 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   record MeasureActivity(TopicName topic, long windowMillis)
       implements TopicRequest<TopicActivity> {}
 
-  /** Fails with {@code INVALID_CURSOR} if a position lies beyond the acknowledged records. */
+  /**
+   * Fails with {@code INVALID_CURSOR} if a position lies beyond the acknowledged records.
+   *
+   * @param signedEnds in the order of their keys. They stand in for the writer of an offline range
+   */
   @Tag(213)
-  record CheckAcknowledged(TopicName topic, TopicId id, StepFunction positions)
-      implements TopicRequest<Done> {}
+  record CheckAcknowledged(
+      TopicName topic, TopicId id, StepFunction positions, List<SignedEnd> signedEnds)
+      implements TopicRequest<Done> {
+
+    public CheckAcknowledged(TopicName topic, TopicId id, StepFunction positions) {
+      this(topic, id, positions, List.of());
+    }
+  }
 
   /** Reads some of an orphaned tail, in whole batches: none, if it is damaged at {@code from}. */
   @Tag(214)

@@ -1,5 +1,6 @@
 package dev.keel.broker.topic.leader;
 
+import dev.keel.broker.access.EndSigner;
 import dev.keel.broker.monitoring.SealReason;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.locate.ActivityQuery;
@@ -121,7 +122,7 @@ public final class TopicLeader {
   private final Timer rounds;
   private long roundsRun;
 
-  public TopicLeader(TopicContext context) {
+  public TopicLeader(TopicContext context, EndSigner signer) {
     Set<SegmentId> open = new HashSet<>();
     this.context = context;
     this.fanOut = new FanOutLimiter(context);
@@ -141,7 +142,7 @@ public final class TopicLeader {
     this.opener = new SegmentOpener(context, placer, sealer, open);
     this.writerFailover = new WriterFailover(context, sealer, opener, taskRunner);
     this.locator = new SegmentLocator(context, opener);
-    this.positionResolver = new PositionResolver(context, opener, locator);
+    this.positionResolver = new PositionResolver(context, opener, locator, signer);
     this.autoSplitMerge = new AutoSplitMerge(context, sealer);
     this.uptime = new LeaderUptime(context);
     this.retention = new RetentionEnforcer(context, opener, sealer, uptime);
@@ -350,7 +351,7 @@ public final class TopicLeader {
               done,
               topic ->
                   positionResolver.checkAcknowledged(
-                      topic, check.positions(), check.replyTo(done)));
+                      topic, check.positions(), check.signedEnds(), check.replyTo(done)));
       case GetLayout getLayout ->
           withTopic(
               getLayout.topic(),

@@ -1,5 +1,6 @@
 package dev.keel.broker.topic.locate;
 
+import dev.keel.broker.access.EndSigner;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.Topic;
@@ -7,6 +8,7 @@ import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.cursor.SignedEnd;
 import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
@@ -45,9 +47,12 @@ public final class PositionResolver {
   private final TopicContext context;
   private final SegmentOpener opener;
   private final SegmentLocator locator;
+  private final EndSigner signer;
   private final FirstRecordSearch firstRecords;
 
-  public PositionResolver(TopicContext context, SegmentOpener opener, SegmentLocator locator) {
+  public PositionResolver(
+      TopicContext context, SegmentOpener opener, SegmentLocator locator, EndSigner signer) {
+    this.signer = signer;
     this.context = context;
     this.opener = opener;
     this.locator = locator;
@@ -76,8 +81,13 @@ public final class PositionResolver {
             .map(cursor -> new ResolvedStart(topic.layout(), topic.skipMissing(cursor))));
   }
 
-  /** Asks only the writers whose segments a position is in, so other ranges may be unavailable. */
-  public void checkAcknowledged(Topic topic, StepFunction positions, Callback<Done> done) {
+  /**
+   * Asks only the writers whose segments a position is in, so other ranges may be unavailable. A
+   * signed end stands in for a writer that cannot answer. A surviving copy cannot: it does not know
+   * which of its records were acknowledged.
+   */
+  public void checkAcknowledged(
+      Topic topic, StepFunction positions, List<SignedEnd> signedEnds, Callback<Done> done) {
     if (DecodedCursor.bounded(positions) instanceof Result.Failed<StepFunction>(var refusal)) {
       done.fail(refusal);
       return;
@@ -89,11 +99,12 @@ public final class PositionResolver {
     ActiveRangeQuery.<Done>askAll(
         topic,
         (range, isSuccessor, checked) -> {
-          long highest = KeySet.of(range.keys()).select(positions).highest();
+          StepFunction within = KeySet.of(range.keys()).select(positions);
+          long highest = within.highest();
           if (highest <= range.segment().start()) {
             checked.ok(Done.DONE);
-          } else if (locator.lacksMajority(range)) {
-            checkAtSurvivor(topic, range, highest, checked);
+          } else if (locator.lacksMajority(range) && isProven(within, range, signedEnds)) {
+            checked.ok(Done.DONE);
           } else {
             checkAtWriter(topic, range, highest, checked);
           }
@@ -119,21 +130,9 @@ public final class PositionResolver {
                         : Result.failed(DecodedCursor.BEYOND_END))));
   }
 
-  /**
-   * An offline range must not hold up the cursor's other keys. No writer can say what it had
-   * acknowledged, so the surviving copy vouches for its records, which a revival would keep too.
-   */
-  private void checkAtSurvivor(Topic topic, ActiveRange range, long position, Callback<Done> done) {
-    survivingEnd(
-        range,
-        done.delegateFailure(
-            end -> {
-              if (position <= end) {
-                done.ok(Done.DONE);
-              } else {
-                checkAtWriter(topic, range, position, done);
-              }
-            }));
+  private boolean isProven(StepFunction positions, ActiveRange range, List<SignedEnd> signedEnds) {
+    StepFunction inSegment = positions.above(StepFunction.flat(range.segment().start()));
+    return inSegment.above(signer.provenBy(signedEnds, inSegment)).isEmpty();
   }
 
   /** Reads some of the next segment of the first keys that have one. */

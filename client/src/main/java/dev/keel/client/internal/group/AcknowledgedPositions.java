@@ -4,6 +4,7 @@ import dev.keel.client.internal.session.ClientSession;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.cursor.SignedEnd;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
@@ -13,6 +14,7 @@ import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.wire.TopicRequest.CheckAcknowledged;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -53,14 +55,12 @@ final class AcknowledgedPositions {
   void check(Assignment assignment, DecodedCursor cursor, Callback<Done> done) {
     Gather.<Assignment.TopicAssignment, Done>all(
         assignment.topics(),
-        (share, checked) ->
-            check(
-                share, cursor.positions().getOrDefault(share.topic(), StepFunction.NONE), checked),
+        (share, checked) -> check(share, cursor, checked),
         done.delegateFailure(shares -> done.ok(Done.DONE)));
   }
 
-  private void check(
-      Assignment.TopicAssignment share, StepFunction positions, Callback<Done> done) {
+  private void check(Assignment.TopicAssignment share, DecodedCursor cursor, Callback<Done> done) {
+    StepFunction positions = cursor.positions().getOrDefault(share.topic(), StepFunction.NONE);
     StepFunction unverified =
         notVouchedFor(
             notVouchedFor(share.ownedKeys().keys().select(positions), share.committed()),
@@ -69,8 +69,10 @@ final class AcknowledgedPositions {
       done.ok(Done.DONE);
       return;
     }
+    List<SignedEnd> signedEnds =
+        cursor.signedEnds().stream().filter(end -> end.topic().equals(share.topic())).toList();
     session.call(
-        new CheckAcknowledged(share.ownedKeys().topic(), share.topic(), unverified),
+        new CheckAcknowledged(share.ownedKeys().topic(), share.topic(), unverified, signedEnds),
         Callback.of(
             checked -> {
               add(share.topic(), unverified);

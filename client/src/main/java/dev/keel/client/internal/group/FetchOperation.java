@@ -10,6 +10,7 @@ import dev.keel.common.Cursor;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.cursor.SignedEnd;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.Coverage;
 import dev.keel.protocol.group.Generation;
@@ -45,6 +46,9 @@ final class FetchOperation {
 
   /** A member's session runs from the answer, so a heartbeat that is older is sent again first. */
   private static final Duration MAX_HEARTBEAT_AGE = Duration.ofMillis(20);
+
+  /** In one cursor, at about 45 characters each. */
+  private static final int MAX_SIGNED_ENDS = 1024;
 
   private final ClientSession session;
   private final AcknowledgedPositions acknowledged;
@@ -213,10 +217,12 @@ final class FetchOperation {
   }
 
   private void deliver(Assignment assignment, List<ReadRecord> records) {
+    Map<TopicId, StepFunction> positions = dispatcher.positions();
     DecodedCursor cursor =
         new DecodedCursor(
-            dispatcher.positions(),
-            DecodedCursor.Issuer.of(fetch.memberRef(), fetch.token().generation()));
+            positions,
+            DecodedCursor.Issuer.of(fetch.memberRef(), fetch.token().generation()),
+            signedEndsOf(positions, assignment));
     cursor.positions().forEach(acknowledged::add);
     Delivery delivery = new Delivery(records, cursor, assignment.isRevoking(), false);
     dispatcher
@@ -230,6 +236,20 @@ final class FetchOperation {
     } else {
       done.ok(delivery);
     }
+  }
+
+  /** The next gateway can prove these positions only so, if their range goes offline. */
+  private List<SignedEnd> signedEndsOf(
+      Map<TopicId, StepFunction> positions, Assignment assignment) {
+    Map<TopicId, StepFunction> uncommitted = new LinkedHashMap<>(positions);
+    for (Assignment.TopicAssignment share : assignment.topics()) {
+      uncommitted.computeIfPresent(share.topic(), (topic, at) -> at.above(share.committed()));
+    }
+    Cursor given = fetch.cursor();
+    List<SignedEnd> brought = given == null ? List.of() : DecodedCursor.of(given).signedEnds();
+    return session.signedEnds().of(new DecodedCursor(uncommitted, null), brought).stream()
+        .limit(MAX_SIGNED_ENDS)
+        .toList();
   }
 
   private void checkLater() {

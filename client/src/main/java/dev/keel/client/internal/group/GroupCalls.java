@@ -101,9 +101,9 @@ public final class GroupCalls {
                     memberRef.group(),
                     memberRef.member(),
                     token,
-                    given,
+                    new DecodedCursor(given.positions(), given.issuer()),
                     release,
-                    session.signedEnds().of(given)),
+                    session.signedEnds().of(given, given.signedEnds())),
                 done));
   }
 

@@ -46,6 +46,17 @@ public final class SignedEnds {
     }
   }
 
+  /** The same, with those that the cursor has brought. They are unchecked, so none is kept. */
+  public List<SignedEnd> of(DecodedCursor cursor, List<SignedEnd> brought) {
+    if (brought.isEmpty()) {
+      return of(cursor);
+    }
+    SignedEnds both = new SignedEnds();
+    brought.forEach(both::add);
+    of(cursor).forEach(both::add);
+    return both.of(cursor);
+  }
+
   /** Those that speak of a cursor's keys, in the order that a commit needs. */
   public List<SignedEnd> of(DecodedCursor cursor) {
     Set<SignedEnd> found = new LinkedHashSet<>();

@@ -9,10 +9,10 @@ import dev.keel.client.internal.group.GroupCalls;
 import dev.keel.common.Cursor;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.cursor.SignedEnd;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.keys.StepFunction;
-import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +40,7 @@ class SignedEndTest extends PermitFixture {
     assertThat(commit).isCompleted();
   }
 
-  /** The new gateway has no signed end for the offline range. */
+  /** The new gateways have the offline range's signed end only from the cursor. */
   @ParameterizedTest(name = "replica {0} survives")
   @ValueSource(ints = {0, 2})
   void anOfflineRangeHoldsUpNoOtherKeysOfAMemberThatHasChangedGateways(int survivor) {
@@ -56,7 +56,9 @@ class SignedEndTest extends PermitFixture {
 
     Cursor next = fetchARecord(other, member, cursor);
 
-    cluster.await(other.commit(member, tokenOf(member), next, false));
+    GroupCalls third = cluster.newClient().keel().groupCalls();
+    cluster.await(
+        third.commit(member, tokenOf(member), DecodedCursor.parse(next.toString()), false));
   }
 
   @Test
@@ -71,7 +73,6 @@ class SignedEndTest extends PermitFixture {
   }
 
   @Test
-  @ExpectedToFail(bug = 200, with = "Expected a failure")
   void anOfflineRangeVouchesForNothingThatWasNeverAcknowledged() {
     DecodedCursor real = DecodedCursor.of(cursorAfterARecord());
     List<SimBroker> followers = keepersOf(segment).subList(1, 3);
@@ -82,8 +83,15 @@ class SignedEndTest extends PermitFixture {
     assertThat(unacknowledged).isCompletedExceptionally();
     var forged =
         new DecodedCursor(Map.of(segment.id().topic(), StepFunction.flat(2)), real.issuer());
+    var signed =
+        new DecodedCursor(
+            forged.positions(),
+            real.issuer(),
+            List.of(new SignedEnd(segment.id().topic(), segment.keys(), 2, 0)));
 
     assertThat(cluster.awaitFailure(calls.commit(holder, token, forged, false)).isRefusal())
+        .isTrue();
+    assertThat(cluster.awaitFailure(calls.commit(holder, token, signed, false)).isRefusal())
         .isTrue();
   }
 
