@@ -97,6 +97,8 @@ class CursorExpiryTest {
   void aGroupThatIsBelowItOnAllKeysIsToldSoThoughItHasTwoMembers() {
     SimCluster large = new SimCluster(6, 9, StorageSettings.DEFAULT);
     String topic = dropUnreadSegment(large);
+    large.await(large.admin().split(topic, Bytes.EMPTY)); // The idle halves have been merged.
+    assertThat(large.describe(topic).ranges()).hasSize(2);
     String group = topic; // So its vnode has a majority too.
     Start unread =
         Start.from(new DecodedCursor(Map.of(large.describe(topic).id(), StepFunction.ZERO), null));
