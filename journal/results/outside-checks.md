@@ -125,3 +125,35 @@ With clients that know `POSSIBLE_GAP`, and the rules for it. Each was run once.
 | 130dd45c | `clients --brokers 5`; load 100, 122 | 350002 | 4: 2 each of restore, lost_vnode | 250,331 records stored, 12 possible gaps told | None |
 | 130dd45c | `outside --seconds 40 --brokers 3 --faults kill,wipe --plant`; load 60, 202 | 350003 | 5 | 16,965 calls, 22,540 records | None. All 48 planted breaches were caught |
 | 130dd45c | `clients --turns 4`; load 58, 152 | 350004 | 12: leave, kill_member and freeze_member, of each group | 288,682 records, 7,309 commits | None; no `--target` was given. **Not traced:** silent members' keys were served again after up to 14.3 s, where the target is 12 |
+
+## At 96432109
+
+By a fifth reader, three runs at a time on eighteen busy cores, with the same options. Each was run once. 360010 and 360014 were added to trace the misses of 360001, which stand.
+
+| Commit | Tool and options | Seed | Faults | Counts | Breaches |
+|---|---|---|---|---|---|
+| 96432109 | `clients --target 2`; load 32, 175 | 360001 | 15: kill, stop, pause, cut and isolate, each of each broker | 422,494 records, 28,729 commits | **Failed** on T1, 12 times, with no wrong answer. At pauses and isolations librdkafka waited 7.6 and 4.2 s, and Kafka's producer 4.8 and 3.8 (bug 78). **Other misses, partly traced below:** Kafka's producer 3.4 at a stop, 2.9 at a cut and 2.2 at a kill; librdkafka 2.2 and 2.1; HTTP 2.3; Python's group 2.3; Node's 2.2. Java waited at most 1.3 |
+| 96432109 | `outside --brokers 3`; load 32, 194 | 360002 | 23, of 16 kinds | 80,191 calls, 112,497 records | None. Waits: 0.9 s and 2.9 s |
+| 96432109 | `outside --brokers 5`; load 32, 195 | 360003 | 24, of 22 kinds | 70,142 calls, 103,427 records | None. 6.4 s after a fault's end |
+| 96432109 | `outside --brokers 7 --zones`; load 175, 140 | 360004 | 18, of 16 kinds | 70,118 calls, 101,573 records | None. Waits: 0.7 s and 3.1 s |
+| 96432109 | `outside --brokers 11 --faults …`; load 194, 132 | 360005 | 25: pause 4, kill_many 3; 2 each of lose, minority, scatter, wake_alone, wipe; bridge, flap, isolate, kill, lossy, one_way, slow_link, surge | 56,154 calls, 128,731 records | None. Waits: 0.7 s and 2.9 s |
+| 96432109 | `clients --brokers 5`; load 195, 132 | 360006 | 4: 2 each of restore, lost_vnode | 321,350 records acknowledged, 281,907 stored, 25 possible gaps told | None. Reported only: Kafka's producer fell up to 99 s behind, and after one recovery librdkafka was told *unknown* for 5,458 records |
+| 96432109 | `clients --brokers 5 --vnodes 2`; load 140, 158 | 360007 | 2: outage, two_disks | 142,803 records acknowledged, 144,869 stored, 17 possible gaps told | None |
+| 96432109 | `outside --seconds 200 --brokers 3 --faults …`; load 132, 148 | 360008 | 13: blackout, bridge, clock, full, kill, minority, old_ambush, one_way, scatter, slow_link, snapshot_ambush, surge, term | 45,423 calls, 104,528 records | None. 3.6 s after a fault's end |
+| 96432109 | `clients --secure`; load 132, 131 | 360009 | 8: revoke, kill, cut, reset, slow_link, new_token, renew, rotate | 559,067 records, 9,811 hostile requests | None. Reported only: Kafka's producer waited 15.3 s in the rolling restart |
+| 96432109 | `clients --target 2 --clients kafka,rdkafka,http`; load 158, 119 | 360010 | 9: stop, cut and pause, each of each broker | 124,713 records | **Failed** on T1, 5 times, with no wrong answer. At pauses librdkafka waited 4.1 s, and Kafka's producer 3.2 (bug 78). At one cut they waited 3.5 and 3.7, and HTTP 2.2. At stops, at most 0.9 |
+| 96432109 | `clients --target 2`; load 148, 133 | 360011 | 4: cut_member, slow_members, freeze_member and kill_member, of Python's group | 174,440 records, 10,400 commits | None. Silent members' keys were served again in 10.4 to 10.8 s |
+| 96432109 | `outside --seconds 170 --brokers 5 --faults …`; load 131, 54 | 360012 | 19: 2 each of kill_many, old_disk, term; clients_cut, congested, drain, flap, flip_live, namesake, pause, power_cut, swap, tangle, truncate, unlink, wake_alone | 53,635 calls, 77,025 records | None. 4.0 s after a fault's end |
+| 96432109 | `clients --random 10`; load 117, 88 | 360013 | 10 of kill, pause, cut, isolate, two, blips and member | 153,221 records, 8,260 commits | No wrong answer; no `--target` was given. **T1 was missed** at two cuts that came soon after a heal: Java waited 2.3 s, and the other producers 2.4 to 3.3. Kafka's producers waited up to 5.8 at a pause, and Java's 14.6 at an isolation, which it entered far behind |
+| 96432109 | `clients --target 2 --clients kafka,rdkafka,http`; load 123, 77 | 360014 | 3 cuts of one broker, with no restart before | 43,639 records | None. The longest wait was 1.6 s |
+
+What the logs say of the misses:
+
+- **A cut soon after a heal is Keel's doing.** The broker was suspected after about 2.2 s, and not 0.45, as [doubled timeouts](../../docs/failure-detection.md#a-congested-network) would have it (W8). In two runs of a script with only the Java producer,
+  all six cuts that came 1 or 2.3 s after a heal stalled it for 2.1 to 2.4 s. The ten others stalled it for 0.6 to 0.9 s.
+- **In 360001 the machine was short of cores.** Around four of the misses, the brokers' busy threads ran for about 0.1 s of each second, and waited about 0.5 s for a core. No fsync of a probe took over 16 ms.
+  With no fault, HTTP and Kafka's producers already waited 0.2 s for an answer. HTTP's 2.3 s were its own timeout of 1 s at the frozen broker, a retry of 0.8 s, and the batch behind that.
+- **The worst of the Kafka producers' other misses, 3.4 and 3.7 s, have both causes.** The failovers were quick: at the cut, the segments were sealed after 0.6 s, and the producers were dropped after 1.0 s.
+  Both times they moved to a broker that had just restarted, and were first answered there together, about 2 s later. Its listener's thread ran for 0.3 s and waited as long. On a fresh cluster on the same cores,
+  two listeners' first records took 0.5 and 0.8 s, against 0.1 later, and the first metadata 0.4 s. About a second is not accounted for.
+- **Kafka's Java producer then catches up slowly.** Its driver has batches of 2 KiB, so it needs about 20 a second, and a listener stores them one by one once they take over 20 ms. That fits its backlogs in 360006 and 360013, but was not tested apart.
