@@ -196,11 +196,14 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [190](bugs/190-planning-outlasts-an-election.md) | In a large cluster, one round of the root's planning outlasts an election's timeout | fixed |
 | [191](bugs/191-retry-storm-during-a-cut.md) | While a minority leads a vnode, its clients retry in a storm | fixed |
 | [193](bugs/193-unacknowledged-at-an-old-leader.md) | Batches that Kafka's Java producer had in flight at an old leader were stored again under new numbers | fixed |
+| [194](bugs/194-missed-broker-after-replacements.md) | A broker that was missed in a restore took the restored cluster down, if disks had been replaced since the backup | fixed |
+| [195](bugs/195-tokens-from-before-a-restore.md) | A broker that was missed in a restore spread tokens that could not be listed or revoked | fixed |
 | [196](bugs/196-size-retention-deletes-the-newest.md) | Retention by size deleted some of the newest records of a topic with several ranges | fixed |
 | [197](bugs/197-recovery-overlooks-quiet-topics.md) | A vnode's recovery lost whole topics that had intact copies | fixed |
 | [198](bugs/198-lone-copy-taken-for-a-tail.md) | A vnode's recovery took a whole sealed segment for an orphaned tail | fixed |
 | [199](bugs/199-recovery-of-a-long-history.md) | The recovery of a topic with a long history stalled the control loop | fixed |
-| [200](bugs/200-forged-cursor-in-an-offline-range.md) | A forged cursor can cover an offline range's unacknowledged records | **open** |
+| [200](bugs/200-forged-cursor-in-an-offline-range.md) | A forged cursor could cover an offline range's unacknowledged records | fixed |
+| [201](bugs/201-stand-in-at-a-new-address.md) | A restarted survivor never found empty stand-ins at new addresses | fixed |
 | [202](bugs/202-stalls-at-cut-links.md) | A few cut links stalled produces, joins and deliveries for as long as they lasted | fixed |
 | [203](bugs/203-unprintable-exception.md) | A handler's exception whose message threw stopped the whole Java client | fixed |
 | [204](bugs/204-status-ignores-vnodes-in-one-zone.md) | The status showed no problem while vnodes had two replicas in one of three zones | fixed |
@@ -216,12 +219,20 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [214](bugs/214-session-ran-from-before-the-answer.md) | After a fetch that had waited, a member's session was up to half a second short | fixed |
 | [215](bugs/215-paused-streams-starve.md) | A few slow groups on a gateway kept other groups from some of their keys | fixed |
 | [216](bugs/216-more-unprintable-exceptions.md) | Two more kinds of unprintable exception stopped the Java client | fixed |
+| [217](bugs/217-diverged-replicas.md) | After a late rollback was caught, a vnode's replicas stayed diverged, and new records were lost | fixed |
+| [218](bugs/218-group-cannot-pass-a-gap.md) | No operator could get a group past a gap without taking a record from it | fixed |
+| [219](bugs/219-time-start-after-a-recovery.md) | After a vnode's recovery, a start from a time gave older records, and a false `CURSOR_EXPIRED` | fixed |
 | [220](bugs/220-one-cut-in-a-row.md) | With ten brokers or more, one cut link could stop a bare majority | fixed |
+| [221](bugs/221-members-told-possible-gap.md) | Members that had certainly missed a record were told `POSSIBLE_GAP` | fixed |
 | [222](bugs/222-acks-0-producer-locks-others-out.md) | After a broker's restart, a Kafka producer with `acks=0` locked out the topic's other producers | fixed |
 | [223](bugs/223-new-producer-refused-on-a-healthy-cluster.md) | A new Kafka producer on a healthy cluster had its first record refused | fixed |
+| [224](bugs/224-hung-cache-directory.md) | A cache volume that hung made a broker useless as one of two, while it reported itself healthy | fixed |
+| [225](bugs/225-kafkajs-never-recovers.md) | After a long outage an idempotent KafkaJS producer never sent again | fixed |
 | [226](bugs/226-two-slow-disks-keep-their-work.md) | Two slow disks of seven kept their work for good | fixed |
 | [227](bugs/227-dropped-read-ahead-livelock.md) | A crowd of members that polled with no wait never got another record | fixed |
 | [228](bugs/228-plain-throwables.md) | A handler that threw a plain `Throwable` hung its key | fixed |
+| [229](bugs/229-retention-taken-back.md) | After a late rollback that took back retention, the witness refuses a topic's new segments | **open** |
+| [230](bugs/230-map-taken-back.md) | The witness of a late rollback brings back a cluster map that the root has lost | **open** |
 
 ## Before the numbered list
 
