@@ -16,7 +16,7 @@ acknowledging records that no reader can find. A follower was told only a segmen
 - *A change of settings goes to all replicas of the active segments.* With only the writer's copy, a test lost that broker, went back to a shorter retention, and deleted records.
 - *A minority confirms no fetch.* Two lost replicas that still run are a majority to each other, and would go on serving the old members.
 
-[The guarantees](../../docs/guarantees.md#after-a-vnodes-recovery) list what is given up. The leader holds one topic's list of copies at a time, and chains it [over many turns](199-recovery-of-a-long-history.md).
+[The guarantees](../../docs/guarantees-in-detail.md#after-a-vnodes-recovery) list what is given up. The leader holds one topic's list of copies at a time, and chains it [over many turns](199-recovery-of-a-long-history.md).
 
 **Test:** `LostVnodeTest` is the first reproduction. `StaleSurvivorTest` has survivors that lack rolls, splits, topics, settings, deletions, commits and a vnode's split. `RecoveryLossesTest` has all three lost, a loss during a move, gaps, and brokers that return.
 `RecoveryUnderLoadTest` cuts power in the middle, `SegmentChainTest` has copies that disagree, and `LostDisksIT.lostVnodes` follows the manual.

@@ -98,7 +98,7 @@ Node.js 20.20 and Python 3.11. Its two commits have the same brokers and clients
 | `quiet-year.csv` | [`QuietYearBenchmark`](../sealed-segment-pages.md#a-year-of-quiet-topics), with the changes of dbb25673 to e7da4e35, and at 20eda643 |
 | `rolling-upgrade.txt` | [`RollingUpgradeIT`](../feature-level.md#on-real-processes), every run, on a busy machine |
 | `age-broker-flags.jsonl` | [`keel-lab age --days 365`](../storage-after-a-year.md#numbers) at 12c87010, with a broker's flags for the collector |
-| `second-independent-check.json` | The totals of [independent clients and their checker](../../docs/guarantees.md#the-last-runs), at d44540e2 |
+| `second-independent-check.json` | The totals of [independent clients and their checker](../../docs/guarantees-in-detail.md#the-last-runs), at d44540e2 |
 | `slice-at-d44540e2.jsonl` | [The slice and its failover](../../docs/performance.md#since-that-comparison), in turn with e470320, on an otherwise idle virtual machine of 32 cores |
 | `fuzz.txt` | [`bin/fuzz`](../../docs/fuzzing.md#fuzzing), ten minutes of each fuzzer, on a busy machine |
 | `flood.txt` | [`keel-lab flood`](../../docs/fuzzing.md#floods), every run on an otherwise idle virtual machine of 32 AMD EPYC cores |
