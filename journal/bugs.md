@@ -233,6 +233,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [228](bugs/228-plain-throwables.md) | A handler that threw a plain `Throwable` hung its key | fixed |
 | [229](bugs/229-retention-taken-back.md) | After a late rollback that took back retention, the witness refuses a topic's new segments | **open** |
 | [230](bugs/230-map-taken-back.md) | The witness of a late rollback brings back a cluster map that the root has lost | **open** |
+| [232](bugs/232-cut-soon-after-a-heal.md) | A broker that is cut off within seconds of a heal stalls produces for over 2 s | **open** |
 
 ## Before the numbered list
 
