@@ -11,5 +11,5 @@ A listener notes and sends a batch in one incarnation only, so a stalled one can
 
 **Test:** `IdempotentProduceTest.theNumbersOfABatchThatIsGivenUpGoToTheNext` and `andThatBatchCannotTakeThemBack`.
 
-**Cost:** sends fail for 10 s more after such an outage. A new batch that equals one of those last ones fails once. If that answer is lost too, and the batch was a resend, it is stored twice.
+**Cost:** sends fail for 10 s more after such an outage. A new batch that equals one of those last ones fails once. If that answer is lost too, and the batch was a resend, it is [stored twice](231-given-up-batch-stored-twice.md). [Late requests](235-late-requests-restart-a-name.md) can cause a restart too.
 The note's request and command, and a name's notes, changed their formats.

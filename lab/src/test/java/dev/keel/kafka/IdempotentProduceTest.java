@@ -22,6 +22,7 @@ import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SequenceRules;
 import dev.keel.runtime.access.Authenticator;
+import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -312,6 +313,34 @@ class IdempotentProduceTest {
       assertThat(answer(connect(), 0, number, "next" + number)).isEqualTo(Errors.NONE);
       assertThat(stored()).containsOnlyOnce("next" + number);
     }
+  }
+
+  /** The producer was only pausing between attempts. In the control it hears the refusal. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  @ExpectedToFail(bug = 231, with = "the stored records", cases = 2)
+  void norIsItStoredTwiceIfItsRefusalIsLost(int resends) {
+    cluster.createTopic(TOPIC);
+    answer(connect(), 0, 0, "a");
+    insistOn(0, "b");
+    assertThat(answer(connect(), 0, 0, "b")).isEqualTo(Errors.NONE);
+
+    IntStream.range(0, resends).forEach(resend -> answer(connect(), 0, 1, "a"));
+
+    assertThat(stored()).as("the stored records").containsExactlyInAnyOrder("a", "b");
+  }
+
+  @Test
+  @ExpectedToFail(bug = 235, with = "the next batch")
+  void lateRequestsDoNotStopAProducerThatHasGoneOn() {
+    cluster.createTopic(TOPIC);
+    assertThat(answer(connect(), 0, 0, "a")).isEqualTo(Errors.NONE);
+
+    insistOn(0, "late");
+
+    assertThat(Stream.generate(() -> answer(connect(), 0, 1, "b")).limit(6))
+        .as("the next batch")
+        .contains(Errors.NONE);
   }
 
   private void insistOn(int sequence, String key) {
