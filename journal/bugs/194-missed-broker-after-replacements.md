@@ -13,9 +13,12 @@
 - A broker that has passed takes no map from a stranger while most of its own roster is up (`GossipMessenger`).
 - A broker does not adopt a map that lacks it, and has never had some disk of its own roster. It stays out, and logs why (`ClusterMapStore`).
 
-What remains: if most of the later cluster is running when the copies start, they follow it. Nothing tells them from old disks that were started by mistake, and they have acknowledged nothing.
-A later map proves nothing once the restored cluster has recovered its root, or has lost 512 disks. Then only watermarks stop a missed broker, which otherwise joins as a new one.
+**Open:** a missed broker does not always stop. No fix has been tried for these three cases.
 
-**Test:** `RestoreAfterReplacementsTest`.
+- Emptied brokers count by name towards its check. If they and it are most of the later cluster, and start before the copies, it passes, and they hand its map to the copies. With three copies among seven real brokers, one missed broker so had all three set aside, and the restore had to be made again. Copies follow likewise if most of the later cluster was missed, and runs.
+- If the cluster has moved to new machines since the backup, it asks none of the restored brokers. It stays out, but runs on.
+- A later map proves nothing once the restored cluster has recovered its root, or has lost 512 disks. Then only watermarks stop a missed broker.
+
+**Test:** `RestoreAfterReplacementsTest`. Three of its tests are expected to fail, one for each open case. None loses 512 disks.
 
 **Cost:** new fields in `CheckDisk` and its reply, and up to about 6 KB in the map. A broker that is off the roster hears of no new map while half of the cluster is down. A disk that was replaced, and does not know it yet, no longer counts towards another broker's start.

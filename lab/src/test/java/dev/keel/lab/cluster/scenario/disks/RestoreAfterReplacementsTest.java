@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -99,6 +100,56 @@ class RestoreAfterReplacementsTest {
     moved.forEach(SimBroker::start);
 
     assertThatTheRestoredServeWithout(moved.getFirst());
+  }
+
+  @Test
+  @ExpectedToFail(bug = 194, with = "why the missed broker stopped")
+  void oneThatMeetsOnlyEmptiedPeersStopsToo() {
+    List<SimBroker> moved = moveToNewMachinesAndStop();
+    moved.subList(1, 3).forEach(broker -> broker.machine().wipe());
+    restore();
+
+    moved.forEach(SimBroker::start);
+    cluster.runFor(ofSeconds(30));
+
+    assertThat(moved.getFirst().whyStopped()).as("why the missed broker stopped").isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(bug = 194, with = "why the missed broker stopped")
+  void aLaterBrokerStopsThoughTheRestoredHaveRecoveredTheirRoot() {
+    three.subList(0, 2).forEach(this::replaceDisk);
+    SimBroker missed = addBroker();
+    missed.machine().kill();
+    restore();
+    three.subList(0, 2).forEach(broker -> broker.machine().wipe());
+    three.subList(0, 2).forEach(SimBroker::start);
+    cluster.runFor(ofSeconds(20));
+    cluster.await(cluster.admin().recoverRoot(true));
+    cluster.runFor(ofSeconds(20));
+
+    missed.start();
+    cluster.runFor(ofSeconds(30));
+
+    assertThat(missed.whyStopped()).as("why the missed broker stopped").isPresent();
+  }
+
+  /** The three emptied ones make a majority of seven with it, and hand its map to the copies. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedToFail(bug = 194, with = "copies set aside", cases = 2)
+  void theCopiesSurviveThoughTheLaterBrokersStartFirst(boolean oneIsMissed) {
+    List<SimBroker> later = List.of(addBroker(), addBroker(), addBroker(), addBroker());
+    cluster.brokers().forEach(broker -> broker.machine().kill());
+    later.subList(oneIsMissed ? 1 : 0, 4).forEach(broker -> broker.machine().wipe());
+
+    later.forEach(SimBroker::start);
+    cluster.runFor(ofSeconds(15));
+    backup.restore();
+    cluster.runFor(ofSeconds(20));
+
+    assertThat(three).as("copies set aside").noneMatch(broker -> broker.timesQuarantined() > 0);
+    assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsExactly("a1");
   }
 
   private List<SimBroker> moveToNewMachinesAndStop() {

@@ -1,0 +1,79 @@
+package dev.keel.lab.cluster.scenario.access;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.common.ErrorCode;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.scenario.disks.Backup;
+import dev.keel.simulator.testing.ExpectedToFail;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A broker that has not passed its check has a revocation, which may have been taken back. */
+class TokensOfAStartingBrokerTest {
+  private final SecuredCluster secured = new SecuredCluster(3);
+  private final SimCluster cluster = secured.cluster;
+  private final List<SimBroker> three = cluster.brokers();
+  private final String token = secured.create("feed", "admin:cluster");
+
+  TokensOfAStartingBrokerTest() {
+    cluster.runFor(SecuredCluster.SPREAD);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedToFail(bug = 195, with = "a listed token", cases = 2)
+  void aTokenThatARestoreBringsBackWorks(boolean oneCopyIsLate) {
+    Backup backup = Backup.of(cluster);
+    cluster.runFor(ofSeconds(10));
+    secured.revoke("feed");
+    cluster.runFor(SecuredCluster.SPREAD);
+    SimBroker late = three.getLast();
+    if (oneCopyIsLate) {
+      late.allowToStop();
+      late.machine().kill();
+      cluster.othersThan(late).forEach(backup::putBack);
+      three.forEach(SimBroker::start);
+      cluster.runUntil(() -> late.whyStopped().isPresent());
+      backup.putBack(late);
+      late.start();
+    } else {
+      backup.restore();
+    }
+    cluster.runFor(ofSeconds(15));
+
+    assertThat(cluster.await(secured.tokens().list())).hasSize(1);
+    assertThat(three)
+        .as("a listed token")
+        .allMatch(broker -> secured.answerOf(broker, token) == null);
+  }
+
+  /** A copied directory waits for the third broker, but lets the first one pass. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedToFail(bug = 195, with = "a revoked token", cases = 2)
+  void aBrokerThatWasAwayHearsFromThePeerThatLetsItStart(boolean peerIsCopied) {
+    SimBroker away = three.getFirst();
+    away.machine().kill();
+    cluster.runFor(ofSeconds(5));
+    secured.revoke("feed");
+    cluster.runFor(ofSeconds(1));
+    three.forEach(broker -> broker.machine().kill());
+    SimBroker peer = three.getLast();
+    if (peerIsCopied) {
+      peer.machine().drive().restoreFiles(peer.machine().drive().copy());
+    }
+
+    away.start();
+    cluster.runFor(ofSeconds(12));
+    peer.start();
+    cluster.runFor(ofSeconds(15));
+
+    assertThat(secured.answerOf(away, token))
+        .as("a revoked token")
+        .isEqualTo(ErrorCode.UNAUTHENTICATED);
+  }
+}
