@@ -259,14 +259,14 @@ public final class GossipMessenger {
 
   /**
    * A sender that has not passed its check may have been left out of a restore, and the root would
-   * give its tokens' ids out again. But brokers that start together must have each other's
-   * revocations before the first of them serves.
+   * give its tokens' ids out again. But it may be the only one to know of a revocation, and it
+   * counts towards the majority that lets this broker serve.
    */
   private void hearOfTokens(GossipMessage gossip) {
     AccessList.Update update = gossip.accessUpdate();
     if (update != null && gossip.checked()) {
       accessList.merge(update);
-    } else if (update != null && !hasPassedCheck.getAsBoolean()) {
+    } else if (update != null) {
       accessList.merge(accessList.current().revocationsOfKnownIn(update));
     }
     if (accessList.compareWith(gossip.accessVersion()) && gossip.checked()) {

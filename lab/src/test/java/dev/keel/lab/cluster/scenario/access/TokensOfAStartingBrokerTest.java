@@ -54,7 +54,6 @@ class TokensOfAStartingBrokerTest {
   /** A copied directory waits for the third broker, but lets the first one pass. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedToFail(bug = 195, with = "a revoked token", cases = 2)
   void aBrokerThatWasAwayHearsFromThePeerThatLetsItStart(boolean peerIsCopied) {
     SimBroker away = three.getFirst();
     away.machine().kill();

@@ -1,0 +1,13 @@
+# 234. A revoked token was accepted while the only peer that knew was still starting
+
+**Showed:** on real brokers, one that had missed a revocation accepted the token for all the 40 s that were watched. Its peer had a copied directory, and waited for the third broker.
+
+**Found by:** a tester of the fix of 195.
+
+**Cause:** [that fix](195-tokens-from-before-a-restore.md) had a serving broker ignore a starting peer's revocations. That peer still counted towards the majority that lets a broker accept tokens.
+
+**Fix:** revocations of tokens that a broker already has are taken from any disk on the roster.
+
+**Test:** `TokensOfAStartingBrokerTest.aBrokerThatWasAwayHearsFromThePeerThatLetsItStart`.
+
+**Cost:** it widens what is open of 195: after a restore, a missed broker that is on the roster can get a listed token refused.
