@@ -72,8 +72,9 @@ class SignedEndTest extends PermitFixture {
         .isTrue();
   }
 
-  @Test
-  void anOfflineRangeVouchesForNothingThatWasNeverAcknowledged() {
+  @ParameterizedTest(name = "with a forged signature: {0}")
+  @ValueSource(booleans = {false, true})
+  void anOfflineRangeVouchesForNothingThatWasNeverAcknowledged(boolean signed) {
     DecodedCursor real = DecodedCursor.of(cursorAfterARecord());
     List<SimBroker> followers = keepersOf(segment).subList(1, 3);
     followers.forEach(follower -> follower.machine().pause());
@@ -82,16 +83,14 @@ class SignedEndTest extends PermitFixture {
     takeOfflineAllBut(0);
     assertThat(unacknowledged).isCompletedExceptionally();
     var forged =
-        new DecodedCursor(Map.of(segment.id().topic(), StepFunction.flat(2)), real.issuer());
-    var signed =
         new DecodedCursor(
-            forged.positions(),
+            Map.of(segment.id().topic(), StepFunction.flat(2)),
             real.issuer(),
-            List.of(new SignedEnd(segment.id().topic(), segment.keys(), 2, 0)));
+            signed
+                ? List.of(new SignedEnd(segment.id().topic(), segment.keys(), 2, 0))
+                : List.of());
 
     assertThat(cluster.awaitFailure(calls.commit(holder, token, forged, false)).isRefusal())
-        .isTrue();
-    assertThat(cluster.awaitFailure(calls.commit(holder, token, signed, false)).isRefusal())
         .isTrue();
   }
 
