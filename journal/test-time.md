@@ -16,6 +16,7 @@ The modules before `lab` took about 145 s, and `lab` 596 s. Of that, 450 s were 
 All three runs shared their cores with other work, at load averages of up to 180 on 32 cores, so their times are upper bounds.
 
 - **JDK 21 could not compile with the checks on**: one Error Prone check crashes its javac. With that check off, fdffcb9f passed from a fresh clone, on Debian 13.
-- **On 2 cores, 20eda643 took 60 minutes, and two tests failed.** One had found [a bug](bugs.md) in `keel consume`. The whole has not been run there since.
+- **On 2 cores, 20eda643 took 60 minutes, and two tests failed.** One had found [a bug](bugs.md) in `keel consume`. 
+  d3779ffc took 89 minutes on two cores of its own. Five classes failed there, all on a warning of Netty's about the test namespace, which had no hardware address. They passed on the same cores once it had one.
 - **The other was `ManyStreamsIT`, which also failed in the first run on JDK 21.** Both times a join timed out after 9 s, with the brokers short of processor time. Why joins stall for so long was not found.
   It now runs with no other cluster beside it. On 2 cores with a raised priority, which kept other work off them, it passed once.
