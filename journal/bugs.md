@@ -196,8 +196,8 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [190](bugs/190-planning-outlasts-an-election.md) | In a large cluster, one round of the root's planning outlasts an election's timeout | fixed |
 | [191](bugs/191-retry-storm-during-a-cut.md) | While a minority leads a vnode, its clients retry in a storm | fixed |
 | [193](bugs/193-unacknowledged-at-an-old-leader.md) | Batches that Kafka's Java producer had in flight at an old leader were stored again under new numbers | fixed |
-| [194](bugs/194-missed-broker-after-replacements.md) | A broker that was missed in a restore took the restored cluster down, if disks had been replaced since the backup | fixed |
-| [195](bugs/195-tokens-from-before-a-restore.md) | A broker that was missed in a restore spread tokens that could not be listed or revoked | fixed |
+| [194](bugs/194-missed-broker-after-replacements.md) | A broker that was missed in a restore took the restored cluster down, if disks had been replaced since the backup | **open** |
+| [195](bugs/195-tokens-from-before-a-restore.md) | A broker that was missed in a restore spread tokens that could not be listed or revoked | **open** |
 | [196](bugs/196-size-retention-deletes-the-newest.md) | Retention by size deleted some of the newest records of a topic with several ranges | fixed |
 | [197](bugs/197-recovery-overlooks-quiet-topics.md) | A vnode's recovery lost whole topics that had intact copies | fixed |
 | [198](bugs/198-lone-copy-taken-for-a-tail.md) | A vnode's recovery took a whole sealed segment for an orphaned tail | fixed |
@@ -233,7 +233,11 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [228](bugs/228-plain-throwables.md) | A handler that threw a plain `Throwable` hung its key | fixed |
 | [229](bugs/229-retention-taken-back.md) | After a late rollback that took back retention, the witness refuses a topic's new segments | **open** |
 | [230](bugs/230-map-taken-back.md) | The witness of a late rollback brings back a cluster map that the root has lost | **open** |
+| [231](bugs/231-given-up-batch-stored-twice.md) | A batch that is taken for given up can be stored twice | **open** |
 | [232](bugs/232-cut-soon-after-a-heal.md) | A broker that is cut off within seconds of a heal stalls produces for over 2 s | **open** |
+| [234](bugs/234-revocation-beside-a-starting-peer.md) | A revoked token was accepted while the only peer that knew was still starting | fixed |
+| [235](bugs/235-late-requests-restart-a-name.md) | Two late requests stop an idle KafkaJS producer for good | **open** |
+| [236](bugs/236-skip-undone-by-retention.md) | Retention of records that a group has read undoes its skip | **open** |
 
 ## Before the numbered list
 
