@@ -55,7 +55,7 @@ class AfterALateRollbackTest {
             witness.restart();
             cluster.runFor(WHILE);
             cluster.publish(TOPIC, "a-expires");
-            roll();
+            roll(TOPIC);
           }
           cluster.await(
               cluster
@@ -89,6 +89,26 @@ class AfterALateRollbackTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(bug = 238, with = "does not answer")
+  void aLongerRetentionKeepsRecordsThoughASplitWasTakenBack() {
+    List<String> topics = List.of("t0", "t1", "t2", "t3");
+    for (String topic : topics) {
+      cluster.createTopic(topic, TopicSettings.DEFAULT.withRetention(180_000, 0));
+      cluster.publish(topic, "a1");
+      roll(topic);
+    }
+    takeBack(this::splitVnode);
+    for (String topic : topics) {
+      cluster.await(cluster.admin().alterTopic(topic, old -> old.withRetention(0, 0)));
+    }
+
+    cluster.runFor(Duration.ofMinutes(4));
+
+    topics.forEach(
+        topic -> assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a1"));
+  }
+
   private void splitVnode() {
     Ring ring = status().view().map().ring();
     cluster.await(cluster.admin().splitVnode(ring, ring.ownerOf(TOPIC)));
@@ -118,10 +138,10 @@ class AfterALateRollbackTest {
     return cluster.awaitStatus(ClusterStatus::isServing);
   }
 
-  private void roll() {
-    var segment = cluster.describe(TOPIC).ranges().getFirst().id();
+  private void roll(String topic) {
+    var segment = cluster.describe(topic).ranges().getFirst().id();
     cluster.await(
         RawClient.posingAsBroker(cluster)
-            .send(cluster.leaderFor(TOPIC), new TopicRequest.Roll(new TopicName(TOPIC), segment)));
+            .send(cluster.leaderFor(topic), new TopicRequest.Roll(new TopicName(topic), segment)));
   }
 }
