@@ -238,6 +238,9 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [234](bugs/234-revocation-beside-a-starting-peer.md) | A revoked token was accepted while the only peer that knew was still starting | fixed |
 | [235](bugs/235-late-requests-restart-a-name.md) | Two late requests stop an idle KafkaJS producer for good | **open** |
 | [236](bugs/236-skip-undone-by-retention.md) | Retention of records that a group has read undoes its skip | **open** |
+| [237](bugs/237-term-falls-after-a-crash-loop.md) | After a crash loop, a recovery can make a group's term fall | **open** |
+| [238](bugs/238-parent-keeps-the-childs-topics.md) | After a split is taken back, the parent vnode's retention deletes the child's records | **open** |
+| [239](bugs/239-reserve-used-up.md) | Full brokers can use up their own reserves, and then delete no topic | **open** |
 
 ## Before the numbered list
 
