@@ -1,5 +1,7 @@
 package dev.keel.protocol.segment;
 
+import static dev.keel.protocol.Invariant.check;
+
 import dev.keel.common.Bytes;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -39,7 +41,7 @@ final class NamedOrigin {
   }
 
   static Bytes strip(Bytes stored) {
-    return stored.slice(0, stored.length() - lengthIn(stored));
+    return stored.slice(0, stored.length() - last(lengthIn(stored), stored).remaining());
   }
 
   static ProducerId nameIn(Bytes stored) {
@@ -61,10 +63,13 @@ final class NamedOrigin {
   }
 
   private static int lengthIn(Bytes stored) {
-    return last(Integer.BYTES, stored).getInt();
+    int length = last(Integer.BYTES, stored).getInt();
+    check(length >= FIXED_BYTES, "a named batch ends with its name");
+    return length;
   }
 
   private static ByteBuffer last(int bytes, Bytes stored) {
+    check(bytes <= stored.length(), "a named batch holds its name and numbers");
     return ByteBuffer.wrap(stored.array(), stored.offset() + stored.length() - bytes, bytes);
   }
 
