@@ -241,6 +241,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [237](bugs/237-term-falls-after-a-crash-loop.md) | After a crash loop, a recovery can make a group's term fall | **open** |
 | [238](bugs/238-parent-keeps-the-childs-topics.md) | After a split is taken back, the parent vnode's retention deletes the child's records | **open** |
 | [239](bugs/239-reserve-used-up.md) | Full brokers can use up their own reserves, and then delete no topic | **open** |
+| [242](bugs/242-named-batch-length.md) | A named batch with a wrong length stopped the broker without an explanation | fixed |
 
 ## Before the numbered list
 

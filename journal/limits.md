@@ -160,6 +160,7 @@ two [at 100 brokers](failure-detector.md), 32 s in [the three stories](the-three
 | `OverloadTest`'s two cases of disks that cannot keep up fail on about one other seed in ten | fixed | 207 |
 | Seed 3002715 of `simulate` fails at 4b158c97 | fixed | A fault of the harness. A broker rightly stopped at an injected failure of fsync, in a restart of its own. That now counts as a crash, which only such a failure excuses: `FailedRestartTest` |
 | `DamageTest` no longer demands that a read notices a flipped header or root | fixed | It does again, for every byte that the file had before 159 |
+| After a late rollback took back a split, a witness gave up a child vnode's only state, and a topic had no leader for 40 s | **not settled** | Seen in one of 18 runs on real brokers, and not repeated. It may belong to 230 |
 
 ## The simulator's excuses
 
