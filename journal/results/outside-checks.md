@@ -157,3 +157,23 @@ What the logs say of the misses:
   Both times they moved to a broker that had just restarted, and were first answered there together, about 2 s later. Its listener's thread ran for 0.3 s and waited as long. On a fresh cluster on the same cores,
   two listeners' first records took 0.5 and 0.8 s, against 0.1 later, and the first metadata 0.4 s. About a second is not accounted for.
 - **Kafka's Java producer then catches up slowly.** Its driver has batches of 2 KiB, so it needs about 20 a second, and a listener stores them one by one once they take over 20 ms. That fits its backlogs in 360006 and 360013, but was not tested apart.
+
+## At e1d4b1fd
+
+By a sixth reader, three runs at a time on 32 shared cores, with the same options. Each was run once. 370007 was added to trace the misses of 370001, which stand.
+
+| Commit | Tool and options | Seed | Faults | Counts | Breaches |
+|---|---|---|---|---|---|
+| e1d4b1fd | `clients --target 2`; load 16, 55 | 370001 | 15: kill, stop, pause, cut and isolate, each of each broker | 417,325 records, 30,320 commits | **Failed** on T1, 22 times, with no wrong answer. At pauses and isolations librdkafka waited 7.1 and 4.1 s, and Kafka's producer 6.4 and 3.6 (bug 78). **Other misses, not traced:** at kills, Kafka's producer 21.0, librdkafka 6.6, HTTP 6.1, Node 5.4, Python 5.2, Java 2.5 and groups up to 3.9; at stops, Kafka's producer 13.0 and librdkafka 2.1; at cuts, those two 4.2 and 2.6, and groups 2.4; at pauses, Python and Node up to 2.1 |
+| e1d4b1fd | `clients --secure`; load 16, 55 | 370002 | 8: revoke, kill, cut, reset, slow_link, new_token, renew, rotate | 459,296 records, 8,424 hostile requests | None; no `--target` was given. **T1 was missed** at the cut: Kafka's producer waited 3.8 s, and HTTP 2.5 |
+| e1d4b1fd | `outside --brokers 7 --zones`; load 16, 89 | 370003 | 28, of 21 kinds | 63,562 calls, 94,388 records | None. Waits: 0.7 s and 1.9 s |
+| e1d4b1fd | `clients --brokers 5`; load 89, 80 | 370004 | 4: 2 each of restore, lost_vnode | 254,250 records acknowledged, 218,701 stored, 24 possible gaps told | None. Reported only: producers waited up to 11.6 s at restores, and 25.7 at lost vnodes |
+| e1d4b1fd | `outside --brokers 5`; load 55, 38 | 370005 | 26, of 22 kinds | 81,583 calls, 121,082 records | None. 1.4 s after a fault's end |
+| e1d4b1fd | `outside --brokers 3`; load 55, 42 | 370006 | 20, of 18 kinds | 69,687 calls, 104,233 records | None by the rules. **T2 was missed, and not traced:** a call waited 5.9 s when the broker returned from an outage, where the target is 5. With a broker away, 0.9 s |
+| e1d4b1fd | `clients --target 2`; load 29, 31 | 370007 | 3: kill, of each broker | 90,822 records, 16,394 commits | None. The longest wait was 0.7 s |
+
+The reader's own builds and tests ran on the same cores during the kills and first stops of 370001. That fits the short waits of 370007, but the logs were not kept, so it is not shown to be the cause.
+
+Beside these runs, two scripts for [bug 234](../bugs/234-revocation-beside-a-starting-peer.md) passed, once each. A third showed what [195](../bugs/195-tokens-from-before-a-restore.md) foresees by reading.
+After a restore, one broker was started on its directory from before it. **A new token that had the id of one revoked since the backup was then listed, but refused by all three brokers.**
+That showed in one run of five, and in neither of two that started the broker ten times. Before the fix of 234 it showed in none of five.
