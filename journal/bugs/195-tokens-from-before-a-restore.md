@@ -12,7 +12,7 @@ A revocation counts a peer as told only if its reply shows as many revocations.
 Gossip carries three more things. Leader hints were already taken only from the roster, and a starting broker has none of its own. Maps are the subject of [194](194-missed-broker-after-replacements.md). Members' states are not saved, and each broker refutes what is wrong of itself.
 
 **Open:** nothing tells whether a starting broker's revocations have been taken back. So if one broker's copy is put back only after it has started once, a token that was revoked since the backup is listed, but refused.
-By reading, so is a new token that gets the id of such a one. No fix has been tried.
+So was a new token that got the id of such a one, in one of seven runs on real brokers. No fix has been tried.
 
 **Test:** `TokensAfterARestoreTest`. `TokensOfAStartingBrokerTest.aTokenThatARestoreBringsBackWorks` is expected to fail.
 
