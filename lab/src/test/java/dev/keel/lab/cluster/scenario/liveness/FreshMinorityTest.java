@@ -72,8 +72,8 @@ class FreshMinorityTest {
 
   /** The member's session ends just after the cut. */
   @ParameterizedTest
-  @ValueSource(ints = {5, 11})
-  void itExpelsNobody(int brokers) {
+  @CsvSource({"5, 5", "5, 1", "11, 1"})
+  void itExpelsNobody(int brokers, int secondsAfterTheCut) {
     var cluster = new SimCluster(1, brokers, StorageSettings.DEFAULT);
     Assignment joined = join(cluster);
     SimBroker coordinator = cluster.coordinatorOf(GROUP.value());
@@ -82,7 +82,7 @@ class FreshMinorityTest {
     cluster.runFor(Member.SESSION_TIMEOUT.minusMillis(100));
 
     cutOffTheCoordinatorAndAnotherReplica(cluster);
-    cluster.runFor(Duration.ofSeconds(1));
+    cluster.runFor(Duration.ofSeconds(secondsAfterTheCut));
 
     assertThat(cluster.await(probe.send(coordinator, new DescribeGroup(GROUP))).members())
         .hasSize(1);
