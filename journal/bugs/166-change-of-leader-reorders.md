@@ -16,3 +16,5 @@ Not tried: a leader for each topic that the vnode elects, as Kafka's controller 
 Undoing 125 would not help: librdkafka then drops its connection at each change of leader, and the batch that it gives up is still stored late.
 
 **Test:** `PlainProduceTest.itsRecordsKeepTheirOrderThoughAListenerStalls`, which is expected to fail. Its control keeps the leader.
+
+**Cost:** none, since no fix is in the code.

@@ -10,3 +10,5 @@
 The status shows it. Starting the witness with an empty directory should end it, and so should enough changes of leader, for later segments; neither was tried.
 
 **Test:** `AfterALateRollbackTest.aTopicWhoseRetentionWasTakenBackHasThreeReplicasAgain` is expected to fail.
+
+**Cost:** none, since no fix is in the code.

@@ -10,3 +10,5 @@ With one lost answer, or with no other sends, it was stored once.
 **Open:** no fix has been tried. KafkaJS renews a resend's numbers and timestamps, so only its contents tell it from a new batch. Refusing those for longer would narrow the case, and fail more new batches that are equal.
 
 **Test:** `IdempotentProduceTest.norIsItStoredTwiceIfItsRefusalIsLost`, which is expected to fail. In its control the refusal arrives.
+
+**Cost:** none, since no fix is in the code.

@@ -10,3 +10,5 @@ Two of those attempts then arrived 11 s apart, with no send between. Every later
 **Open:** no fix has been tried. A restarted name could still take a claim at the number that it had reached.
 
 **Test:** `IdempotentProduceTest.lateRequestsDoNotStopAProducerThatHasGoneOn`, which is expected to fail.
+
+**Cost:** none, since no fix is in the code.
