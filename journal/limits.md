@@ -43,7 +43,7 @@ A row that is **not settled** has no verdict yet, and so no bug's number or mark
 | 30 | Overload: 1,000 simulated brokers ran out of memory; a very slow disk recovers late | no bug | A queue is bounded in bytes, so it drains in bytes over the disk's speed, and the targets exclude overload. In `VerySlowDiskTest` the sends that fail get `OVERLOADED`, as O9 promises, and none that is refused is stored. The memory was one simulator's heap for all 1,000 brokers, with their clients and disks; that run was not repeated. Disks too slow to keep a leader are 213 |
 | 31 | At 400 brokers a zone's loss settles in 14 s | no bug | A zone is not T1's one broker, and T4 gives 15 s. The 14 s, with a stall of 21.5 s, were on saturated machines, which the targets exclude. On 400 simulated brokers [the longest wait is 2.7 s](results/scale/gate-400-zone-loss-after.csv). Real ones have not been run since the fix of 83, which costs CPU |
 | 31 | The stampede stalls for 3.7 s | **not settled** | B12 holds: 9 to 12 extra requests for each group, and all are served again in seconds. T1's 2 s have never been met at the full counts, [on 32 cores or on 8](the-three-stories.md). The kill saturated each of those machines, so one machine cannot show whether brokers with CPU to spare would meet them |
-| 32 | Python, Node and librdkafka wait 5 to 8 s at a pause or cut | open | Fixed for Python and Node (78), and for Kafka at a cut (125). 78 is open for a frozen listener. A cut just after a heal is 232. Otherwise a peer that has just answered after some delay cannot be told from a dead one within that delay; after 0.4 s the 2 s still hold (`SlowWriterTest`). A reader waits 5 s only if its own path fails, or two brokers at once, and neither is T1's case (`WatcherTest`) |
+| 32 | Python, Node and librdkafka wait 5 to 8 s at a pause or cut | open | Fixed for Python and Node (78), and for Kafka at a cut (125). 78 is open for a frozen listener. A cut just after a heal was 232. Otherwise a peer that has just answered after some delay cannot be told from a dead one within that delay; after 0.4 s the 2 s still hold (`SlowWriterTest`). A reader waits 5 s only if its own path fails, or two brokers at once, and neither is T1's case (`WatcherTest`) |
 | 33 | A broker that is slow on the network but never silent keeps its work | fixed | 208: `SlowWriterTest`. With round trips of up to 0.6 s it still keeps it, and every record is acknowledged, within 2.1 s |
 | 34 | A side that has just become a bare majority of 200 refuses for 9 to 12 s more | no bug | P3's 1 s was promised among a dozen brokers. This is the end of worse trouble, for which T4 allows 15 s, and a refusal is no wrong answer (`MinorityDetectorTest.aBareMajorityOfALargeClusterIsNotLeftInAMinorityByABadSample`) |
 | 35 | A commit is unknown where it could be decided | no bug | Unknown is never wrong (`CommitCoverageTest`). A position in an offline range is now proven by its writer's signed end (`SignedEndTest`), but for a member that has changed gateways, which is refused |
@@ -78,7 +78,7 @@ The ids are those of [the list of promises](../checks/promises.md).
 |---|---|---|
 | Two lost replicas take only their keys offline | fixed | Row 7 |
 | A minority refuses within 5 s at any size | fixed | Row 9 |
-| 2 s, even after a late answer | open | It holds after a delay of 0.4 s (row 32), and not just after a heal: 232 |
+| 2 s, even after a late answer | fixed in part | It holds after a delay of 0.4 s (row 32), and just after a heal (232). After a longer delay, a dead peer cannot be told from one that is as slow again |
 | 15 s with no operator | fixed | W10 |
 | 2 s for every client | open | 78 |
 | The targets hold at any size | **not settled** | On 400 simulated brokers they do: [a pause of four](results/scale/gate-400-pause-after.csv) stalls for 1.3 s, and their return for 0.3 s. That has a tenth of the brief's topics and groups, and no collector, compiler or kernel. For the full counts, row 31 |

@@ -14,6 +14,9 @@ import java.time.Duration;
  * segments are sealed. So the timeouts double when an answer comes late, or soon after the peer was
  * given up, until the peer has been prompt for a while. When many peers are slow, the timeouts of
  * the whole pool double.
+ *
+ * <p>A dial that began during a partition is answered late too, though the healed network is fast.
+ * So a late welcome is checked with a ping, and forgiven if the echo is prompt.
  */
 public final class FailureDetector {
   /** What the connection's users need to know of the peer just now. */
@@ -63,6 +66,9 @@ public final class FailureDetector {
   private int poolDoublings;
   private int silence;
 
+  /** What is left of {@link #ownDoublings} if the last dial's delay is forgiven. */
+  private int doublingsButForDial;
+
   /** Whether anything was sent since the peer was last heard. */
   private boolean owed;
 
@@ -74,6 +80,7 @@ public final class FailureDetector {
   private long reportedAt;
   private long mistakenUntil;
   private long doubledUntil;
+  private long forgivableUntil;
 
   public FailureDetector(ConnectionTimeouts timeouts) {
     this.timeouts = timeouts;
@@ -116,6 +123,7 @@ public final class FailureDetector {
   /** A new socket has been dialled. The silence of earlier ones says nothing of its delay. */
   public void redialled() {
     silence = 0;
+    doublingsButForDial = ownDoublings;
     pinged();
   }
 
@@ -148,11 +156,23 @@ public final class FailureDetector {
     mistakenUntil = now + timeouts.ticksIn(MISTAKEN_IF_BACK_WITHIN);
   }
 
-  public void connected() {
+  public Action connected() {
     if (now < mistakenUntil) {
       doubleTo(ownDoublings + 1);
+      doublingsButForDial++;
     }
     mistakenUntil = 0;
+    boolean wasLate = ownDoublings > doublingsButForDial;
+    forgivableUntil = wasLate ? now + timeouts.ping() : 0;
+    return wasLate ? Action.PING : Action.NONE;
+  }
+
+  /** A ping's echo has come. Other frames may have been sent before the ping arrived. */
+  public void echoed() {
+    if (now < forgivableUntil) {
+      ownDoublings = Math.min(ownDoublings, doublingsButForDial);
+    }
+    forgivableUntil = 0;
   }
 
   /** How often this peer's own late answers have doubled the timeouts. */

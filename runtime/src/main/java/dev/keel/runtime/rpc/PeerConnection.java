@@ -320,7 +320,7 @@ final class PeerConnection implements Connection.Handler {
       case Frame.Refusal refusal -> calls.fail(refusal);
       case Notice notice -> report((listener, disk) -> listener.hear(disk, notice));
       case Frame.Flushed flushed -> shared.watermarks().onPeerWatermark(flushed.watermark());
-      case Frame.Ping echo -> {}
+      case Frame.Ping echo -> detector.echoed();
       case Frame.Hearing slow -> calls.noteSlowLine(now);
       case Frame.Hello hello -> fail();
       case Frame.Call call -> fail();
@@ -385,7 +385,7 @@ final class PeerConnection implements Connection.Handler {
     state = State.UP;
     reportedLate = false;
     backoff.reset();
-    detector.connected();
+    act(detector.connected());
     unsent.forEach(this::send);
     unsent.clear();
     report(ConnectionPool.Listener::up);

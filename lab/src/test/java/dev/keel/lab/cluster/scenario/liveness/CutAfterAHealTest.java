@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -19,8 +18,7 @@ class CutAfterAHealTest {
       IntStream.range(0, 6).mapToObj(i -> cluster.createTopic("t" + i).name().value()).toList();
 
   @ParameterizedTest(name = "{0} s after the heal")
-  @ValueSource(ints = {15, 1})
-  @ExpectedToFail(bug = 232, with = "the stall", cases = 2)
+  @ValueSource(ints = {15, 3, 2, 1})
   void producesResumeWithinTwoSeconds(int seconds) {
     publishToAll();
     List<SimBroker> brokers = cluster.brokers();
