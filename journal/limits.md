@@ -91,7 +91,7 @@ The ids are those of [the list of promises](../checks/promises.md).
 | A member may be silent for 10 s | no bug | Row 36 |
 | Old cursors are unknown; raw frames are trusted | fixed | Rows 35 and 15 |
 | A dead broker's tails are not checked | fixed | Row 4 |
-| Leaderships are within one of each other | open | 187, with hundreds of brokers |
+| Leaderships are within one of each other | fixed | 187 |
 | Ready means that every vnode has a leader | no bug | Promise A8 is about the broker. If one leaderless vnode made every broker unready, a load balancer would turn away the clients of all the others. `cluster status --wait` is the check of the whole cluster |
 | A seed that fails gets a test | fixed | [The rule](../docs/simulation.md) is restored |
 

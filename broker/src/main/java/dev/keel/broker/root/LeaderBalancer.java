@@ -19,7 +19,7 @@ import java.util.Set;
 /**
  * Balances preferred leaders across brokers by reordering vnodes' replica sets. A broker with too
  * many may share no vnode with one that has too few, so leaderships are shifted along a short path
- * of brokers.
+ * of brokers. If there is none, two brokers trade replicas to make one.
  */
 final class LeaderBalancer {
   /** Each step is an election, and in a large cluster a path could lead round half of the ring. */
@@ -51,7 +51,6 @@ final class LeaderBalancer {
    * least two fewer.
    */
   void balance() {
-
     int fewest = led.values().stream().mapToInt(List::size).min().orElse(0);
     List<DiskId> overloaded =
         led.keySet().stream()
@@ -59,9 +58,45 @@ final class LeaderBalancer {
             .sorted(Comparator.comparingInt(disk -> -ledBy(disk).size()))
             .toList();
     overloaded.stream().filter(source -> !shifted.contains(source)).forEach(this::shiftOneFrom);
-    if (shifted.isEmpty()) {
+    if (shifted.isEmpty() && overloaded.stream().noneMatch(this::makePathFrom)) {
       led.values().forEach(this::spreadSuccessors);
     }
+  }
+
+  /** Gives a replica of one of its vnodes to a broker that leads at least two fewer, if it can. */
+  private boolean makePathFrom(DiskId start) {
+    return led.keySet().stream()
+        .filter(end -> ledBy(end).size() + 2 <= ledBy(start).size() && canTakeReplica(end))
+        .min(Comparator.comparingInt(end -> ledBy(end).size()))
+        .filter(end -> ledBy(start).stream().anyMatch(vnode -> tradeInto(vnode, end)))
+        .isPresent();
+  }
+
+  /** The broker that leaves the vnode gets another of the newcomer's, so that no share changes. */
+  private boolean tradeInto(VnodeId vnode, DiskId newcomer) {
+    for (DiskId leaver : plan.replicaSet(vnode).disks().reversed()) {
+      if (canMove(vnode, newcomer, leaver)) {
+        for (VnodeId other : plan.vnodesOf(newcomer)) {
+          if (!plan.isFirst(other, newcomer) && canMove(other, leaver, newcomer)) {
+            plan.move(vnode, newcomer, leaver);
+            plan.move(other, leaver, newcomer);
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean canMove(VnodeId vnode, DiskId in, DiskId out) {
+    return canTakeReplica(in)
+        && plan.isStable(vnode)
+        && plan.admits(vnode, in, out)
+        && !plan.isOutOfReach(vnode, in);
+  }
+
+  private boolean canTakeReplica(DiskId disk) {
+    return plan.isFit(disk) && !plan.isFull(disk);
   }
 
   /**
@@ -116,7 +151,6 @@ final class LeaderBalancer {
     shifted.add(end);
     for (Edge edge = edges.get(to); edge != null; edge = edges.get(to)) {
       plan.putFirst(edge.vnode(), to);
-
       to = edge.from();
       shifted.add(to);
     }

@@ -33,9 +33,9 @@ import java.util.function.Predicate;
  * <p>Every move keeps the {@link ZoneRule}, so the replicas of a lost zone wait for its return. A
  * replica goes to a full disk, and a repair to a degraded one, only as a last resort. It goes to
  * the broker with the smallest share, and among equals to one that has the group's other replicas
- * as partners already. It leaves a healthy broker only for one that has at least two fewer, so
- * every such move is a gain and the planning converges. A move leaves the leader where it is if it
- * can, since each change of leader is felt by clients.
+ * as partners already. It leaves a healthy broker only for one that has at least two fewer, or in a
+ * trade that evens out leaderships, so every such move is a gain and the planning converges. A move
+ * leaves the leader where it is if it can, since each change of leader is felt by clients.
  *
  * <p>A round is one turn of the control loop, and must be far shorter than an election's timeout.
  * So it begins no search once it has weighed {@link #MAX_CHOICES} choices. A search that the zone

@@ -10,7 +10,6 @@ import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cluster.Zone;
-import dev.keel.simulator.testing.ExpectedToFail;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -94,7 +93,6 @@ class ReplicaPlannerTest {
 
   @ParameterizedTest
   @ValueSource(ints = {33, 133})
-  @ExpectedToFail(bug = 187, with = "leaderships", cases = 2)
   void leadershipsAreEvenAfterAReplacement(int perZone) {
     PlannerFixture fixture = new PlannerFixture("abc".repeat(perZone), 3 * perZone + 1);
     Random random = new Random(1);
