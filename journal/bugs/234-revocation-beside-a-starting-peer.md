@@ -6,8 +6,8 @@
 
 **Cause:** [that fix](195-tokens-from-before-a-restore.md) had a serving broker ignore a starting peer's revocations. That peer still counted towards the majority that lets a broker accept tokens.
 
-**Fix:** revocations of tokens that a broker already has are taken from any disk on the roster.
+**Fix:** a starting peer's revocation suspends its token, until the root or a peer that has passed says whether it holds.
 
 **Test:** `TokensOfAStartingBrokerTest.aBrokerThatWasAwayHearsFromThePeerThatLetsItStart`.
 
-**Cost:** it widens what is open of 195: after a restore, a missed broker that is on the roster can get a listed token refused.
+**Cost:** the token gets `UNAVAILABLE` meanwhile, and not `UNAUTHENTICATED`.

@@ -4,13 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.identity.AccessListFile;
 import dev.keel.protocol.access.AccessList;
+import dev.keel.protocol.cluster.MemberState;
+import dev.keel.protocol.result.Callback;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.access.Authenticator;
 import dev.keel.storage.space.DiskFullRetries;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +32,7 @@ public final class AccessListStore {
   private final Disk disk;
   private final Loop diskLoop;
   private final AtomicReference<@Nullable AccessList> unsaved = new AtomicReference<>();
+  private final UnconfirmedRevocations unconfirmed;
   private AccessList current;
   private AccessList.Version version;
 
@@ -43,6 +48,10 @@ public final class AccessListStore {
     this.current = AccessListFile.read(disk);
     this.version = current.version();
     this.inUse = version.equals(AccessList.Version.NONE);
+    this.unconfirmed = new UnconfirmedRevocations(authenticator, loop);
+    // The process may have run with another disk, which it has quarantined.
+    authenticator.update(AccessList.EMPTY);
+    authenticator.suspend(new BitSet());
     if (!inUse) {
       loop.execute(() -> loop.schedule(PEER_WAIT, this::beginUse));
     }
@@ -96,6 +105,14 @@ public final class AccessListStore {
       if (unsaved.getAndSet(merged) == null) {
         diskLoop.execute(this::save);
       }
+    }
+  }
+
+  /** Takes only the revocations of an update, and those only as {@link UnconfirmedRevocations}. */
+  public void suspend(
+      MemberState sender, AccessList.Update update, Consumer<Callback<AccessList.Update>> askRoot) {
+    if (!update.revoked().equals(current.revoked())) {
+      unconfirmed.hear(sender, update.revoked(), askRoot);
     }
   }
 

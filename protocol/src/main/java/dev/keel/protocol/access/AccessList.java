@@ -71,12 +71,6 @@ public record AccessList(long created, Bytes revoked, List<AccessToken> tokens) 
     return bits(revoked).length() - 1 > id;
   }
 
-  /** What an update says of the tokens that this list has: at most that some are revoked. */
-  public Update revocationsOfKnownIn(Update update) {
-    BitSet known = bits(update.revoked()).get(0, Math.toIntExact(created + 1));
-    return new Update(created, created, Bytes.wrap(known.toByteArray()), List.of());
-  }
-
   public AccessList withToken(Bytes hash, AccessPolicy policy) {
     long id = created + 1;
     return merge(new Update(created, id, Bytes.EMPTY, List.of(new AccessToken(id, hash, policy))));

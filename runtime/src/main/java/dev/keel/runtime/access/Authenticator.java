@@ -11,6 +11,7 @@ import dev.keel.protocol.access.AccessToken;
 import dev.keel.protocol.access.Right;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,11 @@ public final class Authenticator {
           ErrorCode.UNAVAILABLE,
           "The broker is out of touch with its cluster, and may not know that a token is revoked.");
 
+  public static final Failure SUSPENDED =
+      Failure.refused(
+          ErrorCode.UNAVAILABLE,
+          "The access token may have been revoked: the broker has heard so, and cannot confirm it until the root answers.");
+
   private static final List<AccessRule> ALL_RIGHTS =
       List.of(
           AccessRule.topics(Right.PRODUCE, "*"),
@@ -54,6 +60,7 @@ public final class Authenticator {
   private static final String BOOTSTRAP = "(bootstrap)";
   private static final String GATEWAY = "(gateway)";
 
+  /** {@code byId} also has the tokens of an earlier list that this one has not reached yet. */
   private record Known(AccessList list, Map<Long, TokenState> byId) {}
 
   private final List<AccessSecret> bootstrap;
@@ -62,6 +69,7 @@ public final class Authenticator {
   private final Principal anyone = new Principal(unrestricted("(anyone)", Bytes.EMPTY), "", false);
   private volatile Supplier<@Nullable Failure> doubt = () -> null;
   private volatile Known known = new Known(AccessList.EMPTY, Map.of());
+  private volatile BitSet suspended = new BitSet();
 
   /**
    * @param bootstrap the bootstrap tokens, or none to admit everyone. The broker accepts them all
@@ -138,24 +146,44 @@ public final class Authenticator {
   }
 
   /**
-   * Takes in a list, and tells the callers of the tokens that it revokes. An older list changes
-   * nothing, such as that of a broker that has quarantined its disk.
+   * Replaces the list, and tells the callers of the tokens that it revokes. A broker that has
+   * quarantined its disk begins again with an empty one, since the last may have been of a history
+   * that a restore has ended.
    */
-  public synchronized void update(AccessList other) {
-    AccessList list = known.list().merge(other.asUpdate());
+  public synchronized void update(AccessList list) {
     Map<Long, TokenState> before = known.byId();
-    Map<Long, TokenState> byId = new LinkedHashMap<>();
+    Map<Long, TokenState> byId = new LinkedHashMap<>(before);
+    byId.keySet().removeIf(id -> id <= list.created() || list.isRevoked(id));
     for (AccessToken token : list.tokens()) {
       TokenState state = before.get(token.id());
-      byId.put(token.id(), state != null ? state : new TokenState(token));
+      byId.put(
+          token.id(), state != null && state.hasHash(token.hash()) ? state : new TokenState(token));
     }
     known = new Known(list, byId);
     before.forEach(
         (id, state) -> {
-          if (!byId.containsKey(id)) {
+          if (!state.equals(byId.get(id))) {
             state.revoke();
           }
         });
+  }
+
+  /** Refuses the tokens with these ids for now, and no longer those that were suspended before. */
+  public void suspend(BitSet ids) {
+    suspended = (BitSet) ids.clone();
+  }
+
+  /** Treats the present callers of suspended tokens as revoked. They may authenticate again. */
+  public synchronized void endSuspendedSessions() {
+    Map<Long, TokenState> byId = new LinkedHashMap<>(known.byId());
+    List<TokenState> ended = byId.values().stream().filter(this::isSuspended).toList();
+    byId.values().removeIf(this::isSuspended);
+    known
+        .list()
+        .tokens()
+        .forEach(token -> byId.computeIfAbsent(token.id(), id -> new TokenState(token)));
+    known = new Known(known.list(), byId);
+    ended.forEach(TokenState::revoke);
   }
 
   /** {@code reason} says why this broker may have missed a revocation, if it may, on any thread. */
@@ -165,7 +193,10 @@ public final class Authenticator {
 
   /** Why a caller must not be served now, whatever its rights. Null if it may be. */
   public @Nullable Failure doubtAbout(Principal caller) {
-    return caller.isRevocable() ? doubt.get() : null;
+    if (!caller.state().isRevocable()) {
+      return null;
+    }
+    return isSuspended(caller.state()) && !caller.isRevoked() ? SUSPENDED : doubt.get();
   }
 
   /** Throws the {@link #doubtAbout doubt}, if there is one. */
@@ -211,19 +242,33 @@ public final class Authenticator {
           .orElse(Result.failed(WRONG_TOKEN));
     }
     Known now = known;
-    TokenState state = now.byId().get(secret.id());
-    if (state != null && state.hasHash(hash)) {
-      return Result.ok(new Principal(state, origin, true));
-    }
     if (now.list().isRevoked(secret.id())) {
       return Result.refused(
           ErrorCode.UNAUTHENTICATED, "Access token " + secret.id() + " has been revoked.");
     }
-    return Result.failed(secret.id() > now.list().created() ? NOT_KNOWN_YET : WRONG_TOKEN);
+    if (secret.id() > now.list().created()) {
+      return Result.failed(NOT_KNOWN_YET);
+    }
+    TokenState state = now.byId().get(secret.id());
+    if (state == null || !state.hasHash(hash)) {
+      return Result.failed(WRONG_TOKEN);
+    }
+    return isSuspended(state)
+        ? Result.failed(SUSPENDED)
+        : Result.ok(new Principal(state, origin, true));
+  }
+
+  private boolean isSuspended(TokenState state) {
+    return suspended.get(Math.toIntExact(state.id()));
   }
 
   private static TokenState unrestricted(String name, Bytes hash) {
     return new TokenState(
-        name, name.equals(BOOTSTRAP) ? name : null, ALL_RIGHTS, AccessPolicy.NO_QUOTA, hash, false);
+        AccessSecret.BOOTSTRAP_ID,
+        name,
+        name.equals(BOOTSTRAP) ? name : null,
+        ALL_RIGHTS,
+        AccessPolicy.NO_QUOTA,
+        hash);
   }
 }

@@ -37,9 +37,8 @@ public final class Principal {
     return state.owner();
   }
 
-  /** A bootstrap token is not. */
-  boolean isRevocable() {
-    return state.isRevocable();
+  TokenState state() {
+    return state;
   }
 
   public boolean isRevoked() {

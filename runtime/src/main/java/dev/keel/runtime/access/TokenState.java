@@ -2,6 +2,7 @@ package dev.keel.runtime.access;
 
 import dev.keel.common.Bytes;
 import dev.keel.protocol.access.AccessRule;
+import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.access.AccessToken;
 import java.security.MessageDigest;
 import java.util.LinkedHashMap;
@@ -11,11 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What all the callers with one access token share at a broker: its quotas and its revocation. */
 final class TokenState {
+  private final long id;
   private final String name;
   private final @Nullable String owner;
   private final List<AccessRule> rules;
   private final Bytes hash;
-  private final boolean revocable;
   private final ByteQuota produceQuota;
   private final ByteQuota consumeQuota;
   private final Map<Object, Runnable> revocationListeners = new LinkedHashMap<>();
@@ -23,28 +24,32 @@ final class TokenState {
 
   TokenState(AccessToken token) {
     this(
+        token.id(),
         token.policy().name(),
         token.policy().ownerOrName(),
         token.policy().rules(),
         token.policy().bytesPerSecond(),
-        token.hash(),
-        true);
+        token.hash());
   }
 
   TokenState(
+      long id,
       String name,
       @Nullable String owner,
       List<AccessRule> rules,
       long bytesPerSecond,
-      Bytes hash,
-      boolean revocable) {
+      Bytes hash) {
+    this.id = id;
     this.name = name;
     this.owner = owner;
     this.rules = rules;
     this.hash = hash;
-    this.revocable = revocable;
     this.produceQuota = new ByteQuota(bytesPerSecond);
     this.consumeQuota = new ByteQuota(bytesPerSecond);
+  }
+
+  long id() {
+    return id;
   }
 
   String name() {
@@ -72,7 +77,7 @@ final class TokenState {
   }
 
   boolean isRevocable() {
-    return revocable;
+    return id != AccessSecret.BOOTSTRAP_ID;
   }
 
   boolean isRevoked() {

@@ -1,5 +1,6 @@
 package dev.keel.runtime.access;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keel.common.Bytes;
@@ -9,22 +10,23 @@ import dev.keel.protocol.access.AccessRule;
 import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.access.AccessToken;
 import java.security.SecureRandom;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** HTTP, gRPC and Kafka's listener all authenticate by a token's text. */
 class AuthenticatorTest {
+  private final AccessSecret bootstrap =
+      AccessSecret.generate(AccessSecret.BOOTSTRAP_ID, new SecureRandom());
+  private final AccessSecret issued = AccessSecret.generate(1, new SecureRandom());
+  private final Authenticator authenticator = new Authenticator(bootstrap);
+
+  AuthenticatorTest() {
+    authenticator.update(listOf(issued));
+  }
 
   @Test
   void aBrokerInDoubtAcceptsOnlyTheBootstrapToken() {
-    AccessSecret bootstrap = AccessSecret.generate(AccessSecret.BOOTSTRAP_ID, new SecureRandom());
-    AccessSecret issued = AccessSecret.generate(1, new SecureRandom());
-    var policy =
-        new AccessPolicy(
-            "viewer", List.of(AccessRule.parse("describe:cluster")), AccessPolicy.NO_QUOTA);
-    var authenticator = new Authenticator(bootstrap);
-    authenticator.update(
-        new AccessList(1, Bytes.EMPTY, List.of(new AccessToken(1, issued.hash(), policy))));
     authenticator.authenticate(issued.reveal(), "HTTP");
 
     authenticator.doubtTokensWhen(() -> Authenticator.IN_MINORITY);
@@ -32,5 +34,39 @@ class AuthenticatorTest {
     authenticator.authenticate(bootstrap.reveal(), "HTTP");
     assertThatThrownBy(() -> authenticator.authenticate(issued.reveal(), "HTTP"))
         .hasMessageContaining("missed a revocation");
+  }
+
+  @Test
+  void aSuspendedTokenLosesItsSessionsAndMayComeBack() {
+    Principal caller = authenticator.authenticate(issued.reveal(), "HTTP");
+
+    authenticator.suspend(BitSet.valueOf(new long[] {1 << issued.id()}));
+    assertThat(authenticator.doubtAbout(caller)).isEqualTo(Authenticator.SUSPENDED);
+    assertThat(authenticator.accepts(issued)).isFalse();
+    authenticator.endSuspendedSessions();
+    authenticator.suspend(new BitSet());
+
+    assertThat(caller.isRevoked()).isTrue();
+    assertThat(authenticator.authenticate(issued.reveal(), "HTTP").isRevoked()).isFalse();
+  }
+
+  @Test
+  void aSessionOutlivesAQuarantineUnlessItsIdIsAnotherTokens() {
+    Principal caller = authenticator.authenticate(issued.reveal(), "HTTP");
+
+    authenticator.update(AccessList.EMPTY);
+    assertThat(authenticator.accepts(issued)).isFalse();
+    authenticator.update(listOf(issued));
+    assertThat(caller.isRevoked()).isFalse();
+
+    authenticator.update(listOf(AccessSecret.generate(1, new SecureRandom())));
+    assertThat(caller.isRevoked()).isTrue();
+  }
+
+  private static AccessList listOf(AccessSecret secret) {
+    var policy =
+        new AccessPolicy(
+            "viewer", List.of(AccessRule.parse("describe:cluster")), AccessPolicy.NO_QUOTA);
+    return new AccessList(1, Bytes.EMPTY, List.of(new AccessToken(1, secret.hash(), policy)));
   }
 }

@@ -12,6 +12,7 @@ import dev.keel.protocol.cluster.DiskHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.MemberState;
+import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.ClusterRequest;
@@ -258,19 +259,30 @@ public final class GossipMessenger {
   }
 
   /**
-   * A sender that has not passed its check may have been left out of a restore, and the root would
-   * give its tokens' ids out again. But it may be the only one to know of a revocation, and it
-   * counts towards the majority that lets this broker serve.
+   * Until both brokers have passed their checks, one may have been restored and the other left out.
+   * The root would then give the ids of the other's tokens out again.
    */
   private void hearOfTokens(GossipMessage gossip) {
+    boolean sameHistory = gossip.checked() && hasPassedCheck.getAsBoolean();
     AccessList.Update update = gossip.accessUpdate();
-    if (update != null && gossip.checked()) {
+    if (update != null && sameHistory) {
       accessList.merge(update);
     } else if (update != null) {
-      accessList.merge(accessList.current().revocationsOfKnownIn(update));
+      accessList.suspend(gossip.sender(), update, this::askRootForRevocations);
     }
-    if (accessList.compareWith(gossip.accessVersion()) && gossip.checked()) {
+    if (accessList.compareWith(gossip.accessVersion()) && sameHistory) {
       pullTokens(gossip.sender().address());
+    }
+  }
+
+  private void askRootForRevocations(Callback<AccessList.Update> done) {
+    LeaderHint root = members.leaderOf(VnodeId.ROOT);
+    MemberState leader = root == null ? null : members.of(root.leader());
+    if (leader == null || !hasPassedCheck.getAsBoolean()) {
+      done.refuse(ErrorCode.UNAVAILABLE, "This broker knows of no leader of its root.");
+    } else {
+      calls.call(
+          leader.address(), new ClusterRequest.ListAccessTokens(Long.MAX_VALUE), PATIENCE, done);
     }
   }
 

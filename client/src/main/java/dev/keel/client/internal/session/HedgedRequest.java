@@ -22,7 +22,11 @@ final class HedgedRequest<R> {
 
   private static final int MOST_IN_FLIGHT = 2;
   private static final List<Failure> ABOUT_THE_TOKEN =
-      List.of(Authenticator.NOT_KNOWN_YET, Authenticator.IN_MINORITY, Authenticator.OUT_OF_TOUCH);
+      List.of(
+          Authenticator.NOT_KNOWN_YET,
+          Authenticator.IN_MINORITY,
+          Authenticator.OUT_OF_TOUCH,
+          Authenticator.SUSPENDED);
 
   /**
    * @param abandon frees what the attempt holds. It may still be answered

@@ -61,6 +61,7 @@ class TokensAfterARestoreTest {
   @Test
   void aRevocationIsStillHeardFromABrokerThatIsStarting() {
     String leaked = secured.create("leaked", "admin:cluster");
+    String good = secured.create("good", "admin:cluster");
     cluster.runFor(SecuredCluster.SPREAD);
     SimBroker away = three.getFirst();
     away.machine().kill();
@@ -74,7 +75,8 @@ class TokensAfterARestoreTest {
     List.of(away, other).forEach(SimBroker::start);
     cluster.runFor(ofSeconds(5));
 
-    assertThat(secured.answerOf(away, leaked)).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    assertThat(secured.answerOf(away, good)).isNull();
+    assertThat(secured.answerOf(away, leaked)).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   private String createOneAndRevokeAnother() {

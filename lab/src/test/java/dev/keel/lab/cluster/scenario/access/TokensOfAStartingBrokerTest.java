@@ -1,5 +1,6 @@
 package dev.keel.lab.cluster.scenario.access;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,8 +8,9 @@ import dev.keel.common.ErrorCode;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.disks.Backup;
-import dev.keel.simulator.testing.ExpectedToFail;
+import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,7 +27,6 @@ class TokensOfAStartingBrokerTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedToFail(bug = 195, with = "a listed token", cases = 2)
   void aTokenThatARestoreBringsBackWorks(boolean oneCopyIsLate) {
     Backup backup = Backup.of(cluster);
     cluster.runFor(ofSeconds(10));
@@ -71,8 +72,63 @@ class TokensOfAStartingBrokerTest {
     peer.start();
     cluster.runFor(ofSeconds(15));
 
+    assertThat(away.whyNotReady()).isEmpty();
     assertThat(secured.answerOf(away, token))
         .as("a revoked token")
-        .isEqualTo(ErrorCode.UNAUTHENTICATED);
+        .isEqualTo(peerIsCopied ? ErrorCode.UNAVAILABLE : ErrorCode.UNAUTHENTICATED);
+
+    three.get(1).start();
+    cluster.runFor(ofSeconds(5));
+    assertThat(secured.answerOf(away, token)).isEqualTo(ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void aNewTokenWorksThoughAMissedBrokerHasRevokedItsId() {
+    Backup backup = Backup.of(cluster);
+    cluster.runFor(ofSeconds(10));
+    secured.create("leaked", "admin:cluster");
+    secured.revoke("leaked");
+    cluster.runFor(SecuredCluster.SPREAD);
+    SimBroker missed = three.getLast();
+    missed.allowToStop();
+    missed.machine().kill();
+    List<SimBroker> restored = cluster.othersThan(missed);
+    restored.forEach(backup::putBack);
+    restored.forEach(SimBroker::start);
+    cluster.runFor(ofSeconds(5));
+    String fresh = secured.create("fresh", "admin:cluster");
+
+    cluster.pause(restored.getLast(), ofSeconds(1)); // So its check takes a while.
+    missed.start();
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(missed.whyStopped()).isPresent();
+    assertThat(restored).allMatch(broker -> secured.answerOf(broker, fresh) == null);
+  }
+
+  /** The missed broker has passed its check long ago, and it is the copy that has not. */
+  @Test
+  void aCopyThatWasStartedTooEarlyKeepsItsTokens() {
+    Backup backup = Backup.of(cluster);
+    cluster.runFor(ofSeconds(10));
+    secured.revoke("feed");
+    cluster.runFor(SecuredCluster.SPREAD);
+    SimBroker missed = three.getLast();
+    SimBroker early = three.get(1);
+    early.allowToStop();
+    cluster.othersThan(missed).forEach(backup::putBack);
+    early.machine().drive().restoreFiles(early.machine().drive().copy());
+    three.getFirst().start();
+    cluster.runUntil(() -> three.getFirst().timesQuarantined() > 0);
+    missed.machine().slowTasksBy(ofMillis(5)); // So gossip is saved before the verdict comes.
+    early.start();
+    cluster.runUntil(() -> early.whyStopped().isPresent());
+
+    missed.machine().slowTasksBy(Duration.ZERO);
+    cluster.othersThan(early).forEach(backup::putBack);
+    three.forEach(SimBroker::start);
+    cluster.runFor(ofSeconds(15));
+
+    assertThat(three).allMatch(broker -> secured.answerOf(broker, token) == null);
   }
 }
