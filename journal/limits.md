@@ -14,7 +14,7 @@ A row that is **not settled** has no verdict yet, and so no bug's number or mark
 | 5 | A sealed segment with no whole copy stops its keys' readers | fixed | 44: `revive` cuts it and records a gap (`LostSegments`); `SimulationTest` demands `majority_losses` of sealed segments |
 | 6 | A full disk frees nothing behind its sorter | fixed | 52: `FullDiskBehindTheSorterTest` |
 | 7 | An offline range stops groups, and its topic cannot be deleted | fixed | 45: `OfflineRangeAfterExclusionTest`, `DownFollowerTest`, `UnreadTopicTest` |
-| 8 | Frozen replicas acknowledge or deliver after a revival | open | Fixed for frozen processes, and for suspended machines whose time of day is set right as they wake: 32 (`RevivedPermitTest`), 148 (`OfflineRangeTest`). 148 is open if all three replicas wake with both clocks where they stopped |
+| 8 | Frozen replicas acknowledge or deliver after a revival | fixed | 32 (`RevivedPermitTest`), 148 (`StaleWriterTest`, `LostWriterFenceTest`). Nothing can stop suspended brokers that are a quorum by themselves, and were all replaced |
 | 9 | In a large cluster, a paused broker of a minority takes records after 5 s | fixed | 75, 76 and 128 |
 | 10 | For its first seconds a minority with two replicas takes produces and commits | fixed | 83, at any size: `FreshMinorityTest`, `QuorumOfRowsTest` |
 | 11 | A drained broker's removal waits for an operator | fixed | 20: `ClearedTailTest`, `DismissedTailTest` |
@@ -62,7 +62,7 @@ The ids are those of [the list of promises](../checks/promises.md).
 | W2 | A commit just after a cut may be unknown | no bug | Its entry may have reached a majority, so no coordinator could truthfully refuse it. A stale one has no effect |
 | W3 | A fetch under way may bring earlier records | no bug | It began under a valid token, and is ordered before the change. No broker can recall what it has sent; its commit is fenced (`PermitTest`, `PausedCoordinatorTest`) |
 | W4 | One restored disk loses acknowledged records | open | As rows 1, 3 and 4: 109, for a snapshot of the whole machine |
-| W5 | Frozen replicas after a revival | open | As row 8: 148, if all three wake with both clocks where they stopped |
+| W5 | Frozen replicas after a revival | fixed | As row 8 |
 | W6 | False expiry, and wrong clocks | fixed | As rows 13 and 14: 149 and 150 |
 | W7 | A record can be delivered twice | no bug | The brief demands redelivery of all that follows the committed cursor. Only one member's commit covers a record (`CommitCoverageTest`) |
 | W8 | Settling within seconds is only a target, for one broker | fixed in part | The storm during a cut is 191. A zone's loss is row 31, whose stampede is not settled. The rest is row 32 |

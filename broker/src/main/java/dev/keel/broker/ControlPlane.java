@@ -22,7 +22,6 @@ import dev.keel.broker.root.RootReplica;
 import dev.keel.broker.root.RootWitness;
 import dev.keel.broker.vnode.ControlContext;
 import dev.keel.broker.vnode.VnodeHost;
-import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.BrokerCondition;
 import dev.keel.protocol.cluster.BrokerId;
@@ -303,7 +302,7 @@ final class ControlPlane implements RpcHandler {
   private void handle(Request<?> request, Consumer<Notice> reply, Callback<?> done) {
     switch (request) {
       case ClusterRequest<?> aboutCluster -> handle(aboutCluster, done);
-      case Request.Echo echo -> echo.replyTo(done).ok(Done.DONE);
+      case Request.Echo echo -> echo.replyTo(done).complete(quorumGate.answer(echo));
       case Request.EchoRow row -> quorumGate.answer(row, row.replyTo(done));
       case Request<?> early when view == null -> done.fail(Failure.notLeader(null));
       case VnodeRequest<?> unserved when view().inMinority() && !unserved.isServedInMinority() ->
@@ -376,6 +375,7 @@ final class ControlPlane implements RpcHandler {
     boolean isFirst = view == null;
     view = next;
     router.update(next);
+    quorumGate.update(next.map());
     watcher.update(next.map());
     if (newMap) {
       vnodes.host(next.map());

@@ -198,12 +198,18 @@ final class DataPlane implements RpcHandler {
         view != null
             && view.map().epoch() < next.map().epoch()
             && view.map().epoch() < next.map().ring().lastRecoveryEpoch();
+    boolean givenUp = view != null && wasGivenUp(view.map().epoch(), next.map());
     view = next;
     router.update(next);
+    quorumGate.update(next.map());
     if (recovered) {
       // The vnode may have forgotten segments, and groups with permits in any vnode's topics.
       writers.abandonPredatingRecovery();
       subscriptions.dropAllPermits();
+    }
+    if (givenUp) {
+      // An operator may have revived its ranges without a fence on any replica.
+      writers.abandonEvery();
     }
     watcher.update(next.map());
     writers.update(next);
@@ -217,11 +223,16 @@ final class DataPlane implements RpcHandler {
     }
   }
 
+  private boolean wasGivenUp(long afterEpoch, ClusterMap map) {
+    return map.givenUpAfter(afterEpoch).stream()
+        .anyMatch(each -> each.disk().equals(identity.disk()));
+  }
+
   @Override
   public <R> void handle(ServerConnection caller, Request<R> request, Callback<R> reply) {
     Callback<R> done = request instanceof Produce ? traffic.produce.time(loop, reply) : reply;
     if (request instanceof Request.Echo echo) {
-      echo.replyTo(done).ok(Done.DONE);
+      echo.replyTo(done).complete(quorumGate.answer(echo));
     } else if (request instanceof Request.EchoRow row) {
       quorumGate.answer(row, row.replyTo(done));
     } else if (hasLongAnswer(request)) {

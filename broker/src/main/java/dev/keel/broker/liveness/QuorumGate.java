@@ -1,11 +1,14 @@
 package dev.keel.broker.liveness;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.ClusterMap.FormerDisk;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
-import dev.keel.protocol.wire.Request;
+import dev.keel.protocol.wire.Request.Echo;
 import dev.keel.protocol.wire.Request.EchoRow;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.rpc.ConnectionPool;
@@ -20,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  * Holds each request until a {@link Quorum} of the roster has answered an echo that was sent after
  * the request arrived. So a minority refuses from its first instant. Requests keep their order, and
  * those that arrive during one round share the next. Each loop has one.
+ *
+ * <p>An answer does not count if it says that this broker has been given up in a map that it has
+ * yet to act on. A machine that was suspended with its clocks has no other way to know that its
+ * ranges may have been revived.
  */
 public final class QuorumGate implements QuorumCheck {
   /** A round's first attempt does not wait for the slowest of so many brokers of a row. */
@@ -37,6 +44,7 @@ public final class QuorumGate implements QuorumCheck {
     private final boolean last;
     private final Set<BrokerId> answered = new HashSet<>();
     private final Set<BrokerId> possible = new HashSet<>();
+    private final long epoch = map == null ? Long.MAX_VALUE : map.epoch();
     private boolean over;
 
     Attempt(Quorum quorum, List<Held> held, boolean last) {
@@ -57,10 +65,11 @@ public final class QuorumGate implements QuorumCheck {
         return;
       }
       var request =
-          new EchoRow(disks, row.size() - (last ? 0 : row.size() / BROKERS_PER_STRAGGLER));
+          new EchoRow(disks, row.size() - (last ? 0 : row.size() / BROKERS_PER_STRAGGLER), epoch);
       Callback<EchoRow.Reached> done =
           Callback.of(
-              reached -> noteRelayed(row, reached.disks()), failure -> note(row, List.of()));
+              reached -> noteRelayed(row, counted(reached.disks(), reached.givenUp())),
+              failure -> note(row, List.of()));
       DiskId relay = relayAmong(disks);
       if (relay == null) {
         note(row, List.of());
@@ -72,13 +81,17 @@ public final class QuorumGate implements QuorumCheck {
     }
 
     private void askDirectly(Broker broker) {
+      List<Broker> row = List.of(broker);
       peers.call(
           broker.disk(),
-          new Request.Echo(),
-          result ->
-              note(
-                  List.of(broker),
-                  result instanceof Result.Ok ? List.of(broker.disk()) : List.of()));
+          new Echo(epoch),
+          Callback.of(
+              heard -> note(row, counted(List.of(broker.disk()), heard.givenUp())),
+              failure -> note(row, List.of())));
+    }
+
+    private List<DiskId> counted(List<DiskId> reached, List<FormerDisk> givenUp) {
+      return givenUp.stream().anyMatch(each -> each.isNewsTo(self, epoch)) ? List.of() : reached;
     }
 
     /** A relay may be cut off from a broker that this one can reach, and may need. */
@@ -141,6 +154,7 @@ public final class QuorumGate implements QuorumCheck {
   private final MajorityProof proof;
   private final ConnectionPool peers;
   private final RowEchoes rowEchoes;
+  private @Nullable ClusterMap map;
   private List<Held> next = new ArrayList<>();
   private boolean asking;
   private int pauses;
@@ -153,7 +167,12 @@ public final class QuorumGate implements QuorumCheck {
     this.self = self;
     this.proof = proof;
     this.peers = peers;
-    this.rowEchoes = new RowEchoes(loop, self, peers);
+    this.rowEchoes = new RowEchoes(loop, self, peers, this::answer);
+  }
+
+  /** Takes a map that is on disk, in the turn in which this loop acts on it. */
+  public void update(ClusterMap current) {
+    map = current;
   }
 
   @Override
@@ -172,6 +191,13 @@ public final class QuorumGate implements QuorumCheck {
       Quorum quorum = proof.quorumToAsk();
       (quorum == null || quorum.isAskedDirectly() ? this : shared).pass(done, serve);
     };
+  }
+
+  /** A broker that is starting must not vouch for one that it knew to be lost. */
+  public Result<Echo.Heard> answer(Echo echo) {
+    return map == null
+        ? Result.refused(ErrorCode.UNAVAILABLE, "The broker has not found its cluster yet.")
+        : Result.ok(new Echo.Heard(map.givenUpAfter(echo.epoch())));
   }
 
   /** This broker's part in the rounds of others. */

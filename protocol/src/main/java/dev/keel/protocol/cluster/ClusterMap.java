@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param departures the roster's disks that an operator is draining
  * @param former the last disks to leave the roster, oldest first. A restore of all brokers begins a
  *     second history with the same id and the same epochs, and these tell the two apart
+ * @param losses the roster's disks that have ever been lost, each as of its latest loss
  */
 public record ClusterMap(
     ClusterId id,
@@ -33,9 +34,15 @@ public record ClusterMap(
     List<DiskId> lost,
     int featureLevel,
     Map<DiskId, Departure> departures,
-    List<FormerDisk> former) {
-  /** A disk that has left the roster, and the last epoch in which it was on it. */
-  public record FormerDisk(DiskId disk, long lastEpoch) {}
+    List<FormerDisk> former,
+    List<FormerDisk> losses) {
+  /** A disk that has left the roster or been lost, and the last epoch before that. */
+  public record FormerDisk(DiskId disk, long lastEpoch) {
+    /** Whether this is news to that disk, if it has the map of that epoch. */
+    public boolean isNewsTo(DiskId asker, long epoch) {
+      return disk.equals(asker) && lastEpoch >= epoch;
+    }
+  }
 
   public static final int DEFAULT_MAX_RECORD_BYTES = 1 << 20;
 
@@ -80,6 +87,17 @@ public record ClusterMap(
   /** Whether a disk is on the roster and not lost. What any other disk held is to be rebuilt. */
   public boolean isServing(DiskId disk) {
     return !isLost(disk) && broker(disk).isPresent();
+  }
+
+  /**
+   * The disks that have been lost or have left the roster after an epoch, even if they are back.
+   */
+  public List<FormerDisk> givenUpAfter(long earlierEpoch) {
+    return earlierEpoch >= epoch
+        ? List.of()
+        : Stream.concat(losses.stream(), former.stream())
+            .filter(each -> each.lastEpoch() >= earlierEpoch)
+            .toList();
   }
 
   /** The epoch since which a {@link RecoveryFence} has shut a disk out, or zero if none does. */
@@ -194,7 +212,8 @@ public record ClusterMap(
         lost,
         featureLevel,
         departures,
-        former);
+        former,
+        losses);
   }
 
   /** A disk that leaves the roster is no longer lost or departing. */
@@ -221,7 +240,8 @@ public record ClusterMap(
         stillLost,
         featureLevel,
         Collections.unmodifiableMap(stillDeparting),
-        List.copyOf(left.subList(Math.max(0, left.size() - MAX_FORMER_DISKS), left.size())));
+        List.copyOf(left.subList(Math.max(0, left.size() - MAX_FORMER_DISKS), left.size())),
+        losses.stream().filter(loss -> next.find(loss.disk()) != null).toList());
   }
 
   /** For a client. Kafka's listeners name topics, which its token may have no right to know. */
@@ -231,17 +251,43 @@ public record ClusterMap(
 
   public ClusterMap withRing(Ring changed) {
     return new ClusterMap(
-        id, epoch, maxRecordBytes, roster, root, changed, lost, featureLevel, departures, former);
+        id,
+        epoch,
+        maxRecordBytes,
+        roster,
+        root,
+        changed,
+        lost,
+        featureLevel,
+        departures,
+        former,
+        losses);
   }
 
   public ClusterMap withLost(List<DiskId> disks) {
+    List<DiskId> fresh = disks.stream().filter(disk -> !isLost(disk)).toList();
+    List<FormerDisk> latest =
+        Stream.concat(
+                losses.stream().filter(loss -> !fresh.contains(loss.disk())),
+                fresh.stream().map(disk -> new FormerDisk(disk, epoch)))
+            .toList();
     return new ClusterMap(
-        id, epoch, maxRecordBytes, roster, root, ring, disks, featureLevel, departures, former);
+        id,
+        epoch,
+        maxRecordBytes,
+        roster,
+        root,
+        ring,
+        disks,
+        featureLevel,
+        departures,
+        former,
+        latest);
   }
 
   public ClusterMap withFeatureLevel(int level) {
     return new ClusterMap(
-        id, epoch, maxRecordBytes, roster, root, ring, lost, level, departures, former);
+        id, epoch, maxRecordBytes, roster, root, ring, lost, level, departures, former, losses);
   }
 
   /** The highest feature level that every serving broker can speak. */
@@ -266,7 +312,8 @@ public record ClusterMap(
         lost,
         featureLevel,
         Collections.unmodifiableMap(next),
-        former);
+        former,
+        losses);
   }
 
   public ClusterMap inNextEpoch() {
@@ -275,6 +322,16 @@ public record ClusterMap(
 
   public ClusterMap inEpoch(long next) {
     return new ClusterMap(
-        id, next, maxRecordBytes, roster, root, ring, lost, featureLevel, departures, former);
+        id,
+        next,
+        maxRecordBytes,
+        roster,
+        root,
+        ring,
+        lost,
+        featureLevel,
+        departures,
+        former,
+        losses);
   }
 }

@@ -4,6 +4,7 @@ import dev.keel.common.Done;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.access.AccessList;
 import dev.keel.protocol.cluster.ClusterId;
+import dev.keel.protocol.cluster.ClusterMap.FormerDisk;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Era;
 import dev.keel.protocol.cluster.LeaderHint;
@@ -61,17 +62,23 @@ public sealed interface Request<R>
   record MoveReplica(VnodeId group, ReplicaMove move)
       implements Request<ReplicaMove.Report>, BetweenBrokers {}
 
-  /** Shows that a broker can be reached. Either plane answers it at once. */
+  /**
+   * Shows that a broker can be reached. Either plane answers it at once, with the disks that its
+   * map has given up after {@code epoch}.
+   */
   @Tag(60)
-  record Echo() implements Request<Done>, BetweenBrokers {}
+  record Echo(long epoch) implements Request<Echo.Heard>, BetweenBrokers {
+    public record Heard(List<FormerDisk> givenUp) {}
+  }
 
   /**
    * Has a broker send an {@link Echo} to each of some others, after this has arrived. It answers
    * once {@code enough} of them have, or no more can.
    */
   @Tag(61)
-  record EchoRow(List<DiskId> row, int enough) implements Request<EchoRow.Reached>, BetweenBrokers {
-    public record Reached(List<DiskId> disks) {}
+  record EchoRow(List<DiskId> row, int enough, long epoch)
+      implements Request<EchoRow.Reached>, BetweenBrokers {
+    public record Reached(List<DiskId> disks, List<FormerDisk> givenUp) {}
   }
 
   @Tag(3)

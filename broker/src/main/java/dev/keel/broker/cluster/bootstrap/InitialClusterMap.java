@@ -60,6 +60,7 @@ public final class InitialClusterMap {
         List.of(),
         roster.stream().mapToInt(broker -> broker.featureLevels().highest()).min().orElseThrow(),
         Map.of(),
+        List.of(),
         List.of());
   }
 

@@ -48,8 +48,21 @@ public final class OfflineRangeRevival {
     this.sealer = sealer;
   }
 
-  /** Fences every copy that is not lost, those of former followers too, and takes the longest. */
+  /** With no replica to fence, the rest of the cluster must stop the writer. */
   static void longestSurvivingCopy(
+      TopicContext context, ActiveRange range, Callback<SegmentEnd> done) {
+    if (range.survivors(context.map()).isEmpty()) {
+      LostWriterFence.confirm(
+          context,
+          range.writer(),
+          done.delegateFailure(fenced -> fenceSurvivors(context, range, done)));
+    } else {
+      fenceSurvivors(context, range, done);
+    }
+  }
+
+  /** Fences every copy that is not lost, those of former followers too, and takes the longest. */
+  private static void fenceSurvivors(
       TopicContext context, ActiveRange range, Callback<SegmentEnd> done) {
     List<DiskId> survivors = range.replicas().stream().filter(context.map()::isServing).toList();
     Gather.<DiskId, Fence.Fenced>all(

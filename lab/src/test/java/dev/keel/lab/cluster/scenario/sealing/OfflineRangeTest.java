@@ -15,15 +15,12 @@ import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.common.Bytes;
 import dev.keel.common.Cursor;
 import dev.keel.common.ErrorCode;
-import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.disks.Backup;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
-import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.Lag;
@@ -32,19 +29,11 @@ import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.Revival;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.wire.TopicRequest;
-import dev.keel.simulator.Machine;
-import dev.keel.simulator.World;
-import dev.keel.simulator.testing.ExpectedToFail;
-import dev.keel.storage.StorageSettings;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two of a range's three replicas are lost, while every Raft group keeps its majority. */
@@ -52,24 +41,12 @@ class OfflineRangeTest {
   private static final Duration A_WHILE = Duration.ofSeconds(3);
   private static final String GROUP = "billing";
 
-  private final SimCluster cluster = new SimCluster(new World(3), 12, 3, StorageSettings.DEFAULT);
+  private final DoomedRange range = new DoomedRange(12, 3);
+  private final SimCluster cluster = range.cluster;
   private final ClusterAdmin admin = cluster.admin();
-  private final ClusterMap map = cluster.await(admin.view()).map();
-
-  /** Key "a" is in the range that goes offline, and {@link #healthyKey} in the other. */
-  private final String topic =
-      IntStream.range(0, 100)
-          .mapToObj(
-              i -> cluster.createTopic("arrivals-" + i, TopicSettings.DEFAULT.withMinRanges(2)))
-          .filter(this::canLoseOnlyTheRangeOfA)
-          .findFirst()
-          .orElseThrow()
-          .name()
-          .value();
-
-  private final Segment segment = segmentOfA(cluster.describe(topic));
-  private final List<SimBroker> replicas =
-      segment.placement().replicas().stream().map(cluster::withDisk).toList();
+  private final String topic = range.topic;
+  private final Segment segment = range.segment;
+  private final List<SimBroker> replicas = range.replicas;
   private final List<SimBroker> doomed = replicas.subList(0, 2);
   private final SimBroker survivor = replicas.getLast();
   private final String healthyKey =
@@ -83,7 +60,7 @@ class OfflineRangeTest {
     holdAPermitAndLeave();
     doomed.forEach(broker -> broker.machine().wipe());
     doomed.forEach(SimBroker::start);
-    awaitOffline();
+    range.awaitOffline();
     cluster.createTopic("departures");
     cluster.publish("departures", "a1");
 
@@ -115,7 +92,7 @@ class OfflineRangeTest {
     cluster.await(admin.alterTopic(topic, settings -> settings.withMinRanges(1)));
     doomed.forEach(broker -> broker.machine().kill());
     var unused = admin.merge(topic, Bytes.utf8("a"));
-    awaitOffline();
+    range.awaitOffline();
 
     cluster.publish(topic, healthyKey);
 
@@ -220,7 +197,7 @@ class OfflineRangeTest {
     if (restarted) {
       replicas.getFirst().restart();
     }
-    awaitOffline();
+    range.awaitOffline();
     cluster.await(admin.reviveTopic(topic));
     cluster.publish(topic, "a3");
 
@@ -302,88 +279,6 @@ class OfflineRangeTest {
     assertThat(cluster.awaitStatus(ClusterStatus::isServing).orphanedTails()).isEmpty();
   }
 
-  /** A suspended machine's clocks stand still. Its time of day may be set right as it wakes. */
-  @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "true, true"})
-  void aWriterThatWasOnlyFrozenAcknowledgesNothingWhenItWakes(boolean suspended, boolean setRight) {
-    cluster.publish(topic, "a1");
-    RawClient stale = new RawClient(cluster);
-    cluster.await(stale.produce(segment, 0, 1, "a2"));
-    List<Machine> frozen = doomed.stream().map(SimBroker::machine).toList();
-    frozen.forEach(Machine::pause);
-    // Neither the survivor nor the topic's leader can tell it of the seal.
-    cluster
-        .world()
-        .partition(frozen, List.of(survivor.machine(), cluster.leaderFor(topic).machine()));
-    frozen.forEach(machine -> machine.clock().runAt(suspended ? 0 : 1));
-    awaitOffline();
-    cluster.await(admin.reviveTopic(topic));
-
-    frozen.forEach(machine -> machine.clock().runAt(1));
-    if (setRight) {
-      frozen.forEach(machine -> machine.clock().correct());
-    }
-    frozen.forEach(Machine::resume);
-    List<CompletableFuture<?>> attempts = new ArrayList<>();
-    for (int i = 0; i < 100; i++) {
-      attempts.add(stale.produce(segment, 1, 2, "a3"));
-      cluster.runFor(Duration.ofMillis(20));
-    }
-
-    assertThat(attempts)
-        .as("acknowledged")
-        .noneMatch(each -> each.isDone() && !each.isCompletedExceptionally());
-  }
-
-  @Test
-  @ExpectedToFail(bug = 148, with = "acknowledged")
-  void norIfAllThreeReplicasWereSuspendedWithTheirClocks() {
-    cluster.publish(topic, "a1");
-    RawClient stale = new RawClient(cluster);
-    cluster.await(stale.produce(segment, 0, 1, "a2"));
-    List<Machine> frozen = replicas.stream().map(SimBroker::machine).toList();
-    frozen.forEach(Machine::pause);
-    frozen.forEach(machine -> machine.clock().runAt(0));
-    awaitOffline();
-    cluster.awaitAnswer(
-        () -> admin.describeTopic(topic), now -> now.offline().getFirst().survivors().isEmpty());
-    cluster.world().partition(frozen, List.of(cluster.leaderFor(topic).machine()));
-    cluster.await(admin.reviveTopic(topic));
-
-    frozen.forEach(machine -> machine.clock().runAt(1));
-    frozen.forEach(Machine::resume);
-    var attempt = stale.produce(segment, 1, 2, "a3");
-    cluster.runFor(A_WHILE);
-
-    assertThat(attempt.isDone() && !attempt.isCompletedExceptionally())
-        .as("acknowledged")
-        .isFalse();
-  }
-
-  @Test
-  void aWriterThatWasOnlyCutOffAcknowledgesNothingWhenItReturns() {
-    cluster.publish(topic, "a1");
-    RawClient stale = new RawClient(cluster);
-    List<Machine> minority = doomed.stream().map(SimBroker::machine).toList();
-    List<Machine> rest =
-        cluster.brokers().stream()
-            .map(SimBroker::machine)
-            .filter(each -> !minority.contains(each))
-            .toList();
-    cluster.world().partition(minority, rest);
-    awaitOffline();
-    cluster.await(admin.reviveTopic(topic));
-
-    // Neither the survivor nor the topic's leader can tell it of the seal.
-    List<Machine> informed = List.of(survivor.machine(), cluster.leaderFor(topic).machine());
-    cluster.world().heal();
-    cluster.world().partition(minority, informed);
-    cluster.runFor(A_WHILE);
-
-    assertThat(cluster.awaitFailure(stale.produce(segment, 0, 1, "a2")).code())
-        .isEqualTo(ErrorCode.MOVED);
-  }
-
   @Test
   void withNoReplicaToFenceOnlyTheCommandEndsTheSegment() {
     cluster.publish(topic, "a1");
@@ -393,7 +288,7 @@ class OfflineRangeTest {
     doomed.forEach(broker -> cluster.await(admin.drains().remove(broker.toString())));
     doomed.forEach(broker -> broker.machine().wipe());
     doomed.forEach(SimBroker::start);
-    awaitOffline();
+    range.awaitOffline();
     assertThat(cluster.describe(topic).offline().getFirst().survivors()).hasSize(1);
 
     assertThat(cluster.awaitFailure(admin.deleteTopic(topic)).isRefusal()).isFalse();
@@ -431,7 +326,7 @@ class OfflineRangeTest {
     Backup backup = Backup.of(cluster);
     cluster.publish(topic, "a1");
     TopicDescription described = cluster.describe(topic);
-    lose(twoReplicasThatSpareTheRaftGroups(segmentOfA(described)));
+    lose(twoReplicasThatSpareTheRaftGroups(DoomedRange.segmentOfA(described)));
     cluster.await(admin.reviveTopic(topic));
     cluster.publish(topic, "a2");
     Start saved = Start.from(cluster.read(topic, Start.LATEST).cursor());
@@ -450,7 +345,7 @@ class OfflineRangeTest {
             .map(spared -> three.stream().filter(disk -> !disk.equals(spared)).toList())
             .filter(
                 pair ->
-                    map.replicaSets().values().stream()
+                    range.map.replicaSets().values().stream()
                         .allMatch(
                             set ->
                                 2 * set.disks().stream().filter(pair::contains).count()
@@ -474,12 +369,8 @@ class OfflineRangeTest {
 
   private void lose(List<SimBroker> brokers) {
     brokers.forEach(broker -> broker.machine().cutPower());
-    awaitOffline();
+    range.awaitOffline();
     cluster.world().heal();
-  }
-
-  private void awaitOffline() {
-    cluster.awaitStatus(status -> status.offlineTopics().contains(topic));
   }
 
   /** The group's next generation then has to revoke its permits in the topic. */
@@ -495,24 +386,5 @@ class OfflineRangeTest {
 
   private Delivery poll(GroupConsumer member) {
     return cluster.await(member.poll(10, A_WHILE));
-  }
-
-  private boolean canLoseOnlyTheRangeOfA(TopicDescription candidate) {
-    Segment ofA = segmentOfA(candidate);
-    List<DiskId> lost = ofA.placement().replicas();
-    return Stream.concat(
-            map.replicaSets().values().stream().map(ReplicaSet::disks),
-            candidate.ranges().stream()
-                .filter(range -> !range.equals(ofA))
-                .map(range -> range.placement().replicas()))
-        .allMatch(disks -> 2 * disks.stream().filter(lost::contains).count() < disks.size());
-  }
-
-  private static Segment segmentOfA(TopicDescription described) {
-    KeyRange keys = described.rangeOf(Bytes.utf8("a"));
-    return described.ranges().stream()
-        .filter(range -> range.keys().equals(keys))
-        .findFirst()
-        .orElseThrow();
   }
 }
