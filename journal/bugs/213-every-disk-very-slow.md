@@ -1,15 +1,22 @@
-# 213. While every disk takes about half a second for an fsync, the vnodes keep no leader
+# 213. A vnode that needed a disk with fsyncs of half a second kept no leader
 
-**Showed:** on the simulator, with three brokers that had just restarted. With fsyncs of 0.2 to 0.4 s a record took 31 s or more, and with 0.4 to 0.8 s none was stored in a minute. At 0.1 to 0.2 s there were already about 50 needless elections in two minutes. Nothing is lost.
+**Showed:** on the simulator, with three brokers that had just restarted. With fsyncs of 0.2 to 0.4 s a record took 31 s or more, and with 0.4 to 0.8 s none was stored in a minute. Nothing was lost.
 On real brokers it also showed with two disks of three at 1.5 s, with one such disk and another broker down, and with two at 0.25 s under 40 MB/s.
 
 **Found by:** a developer, while fixing 183.
 
-**Cause:** known in part. A write waits for the journal's group under way and then for its own, of two fsyncs each, and an election needs two such writes in turn, and a third to commit. Raft's timeouts do not follow the disks, but for a candidate's, which doubles four times.
-A leader also steps down when its disk is 0.5 s behind a follower's, which among such disks happens by chance.
+**Cause:** a write waits for up to four fsyncs, and an election needs two writes in turn. A candidate that had timed out ignored the vote when it came, and its rivals began the next term before that.
+A leader also stepped down when its disk was 0.5 s behind one follower's, though its successor would need the same disk.
 
-**Open:** two changes were tried, alone and together: a follower's timeout that stretches with its own flushes, and a leader that steps down only if its disk is three times slower than a follower's. They helped at 0.4 s, and not at 0.8 s, and were not kept.
+**Fix:** longer timeouts had been tried, and failed. Now:
 
-**Test:** `SlowDisksEverywhereTest`, which is expected to fail with fsyncs of up to a second. Its control has a tenth of that.
+- A candidate stays one until a majority grants it the next pre-vote, so a late vote counts (MicroRaft's patch 32).
+- It neither asks for a pre-vote nor grants one for twice the time of its own flush (`SlowCandidacy`).
+- A leader steps down only if a majority of the others have flushed, in under a quarter of its time, or if it lags by 8 s (`FlushBarrier`).
 
-**Cost:** none.
+On real brokers, two disks at 1.5 s then caused no election. With one at 0.7 s and another broker killed, every vnode had a leader within 12 s, and kept it.
+A failover still takes some forty fsyncs, and a leader that lags by 8 s counts as stuck, so with fsyncs of over a second a call can pass its deadline.
+
+**Test:** `SlowDisksEverywhereTest`.
+
+**Cost:** a leader whose disk is stuck, and that also hears from only one follower, steps down after 8 s, and not 0.5. After a split vote on disks that had stalled, the next election can wait as long.

@@ -18,6 +18,7 @@ import dev.keel.broker.raft.node.EmptyAppendFilter;
 import dev.keel.broker.raft.node.EntryApplier;
 import dev.keel.broker.raft.node.FlushBarrier;
 import dev.keel.broker.raft.node.MicroRaftNode;
+import dev.keel.broker.raft.node.SlowCandidacy;
 import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
@@ -46,6 +47,7 @@ final class RaftReplica<C, R> {
   private final FlushBarrier flushBarrier;
   private final CommitWitnesses witnesses;
   private final ElectionPriority electionPriority;
+  private final SlowCandidacy slowCandidacy;
   private final EmptyAppendFilter emptyAppendFilter;
   private final DivergenceCheck divergence;
   private @Nullable LeaderHint announced;
@@ -74,6 +76,7 @@ final class RaftReplica<C, R> {
     this.flushBarrier = new FlushBarrier(context, replicaSetView, unflushed, node);
     this.witnesses = new CommitWitnesses(context, node, flushBarrier);
     this.electionPriority = new ElectionPriority(replicaSetView, context.clock(), node);
+    this.slowCandidacy = new SlowCandidacy(context.clock(), unflushed, node);
     this.emptyAppendFilter = new EmptyAppendFilter(context.clock());
     this.divergence = new DivergenceCheck(node, replicaSetView.self(), recovery.discardedFor());
     node.start();
@@ -238,6 +241,7 @@ final class RaftReplica<C, R> {
   private void send(ReplicaIncarnation to, RaftRpc message) {
     if (divergence.allows(message)
         && electionPriority.allowsOutbound(message)
+        && slowCandidacy.allowsOutbound(message)
         && emptyAppendFilter.allowsOutbound(to, message)) {
       flushBarrier.send(to, message);
     }

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One group's writes that are not yet durable, and the messages that wait for them. */
 public final class UnflushedWrites {
@@ -42,21 +43,32 @@ public final class UnflushedWrites {
     return writes.isEmpty() ? 0 : clock.millis() - writes.element().sinceMillis();
   }
 
+  /** How long the write of the entry at {@code index} has waited. */
+  public long ageMillis(long index) {
+    Write write = lastWriteUpTo(index);
+    return write == null ? 0 : clock.millis() - write.sinceMillis();
+  }
+
   /**
    * Defers {@code release} until the log is durable up to {@code index}. Returns false, and runs
    * nothing, if it is durable now.
    */
   public boolean hold(long index, Runnable release) {
+    Write write = lastWriteUpTo(index);
+    if (write != null && heldCount < MAX_HELD) {
+      heldCount++;
+      write.held().add(release);
+    }
+    return write != null;
+  }
+
+  private @Nullable Write lastWriteUpTo(long index) {
     for (Write write : writes.reversed()) {
       if (write.firstIndex() <= index) {
-        if (heldCount < MAX_HELD) {
-          heldCount++;
-          write.held().add(release);
-        }
-        return true;
+        return write;
       }
     }
-    return false;
+    return null;
   }
 
   private void flushed() {

@@ -84,7 +84,7 @@ public final class ElectionPriority {
       termOfCandidates = node.term();
       candidatesSeen.clear();
     }
-    if (!node.isLeaderlessFollower() || !candidatesSeen.add(candidate)) {
+    if (!node.seeksElection() || !candidatesSeen.add(candidate)) {
       return true;
     }
     if (!hasPriorityOver(candidate, request)) {

@@ -9,6 +9,9 @@ import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.broker.raft.message.RaftRpc.AppendAccepted;
 import dev.keel.broker.raft.message.RaftRpc.AppendEntries;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Holds back Raft messages until the writes that they depend on are flushed, since the store does
@@ -27,13 +30,15 @@ import dev.keel.protocol.cluster.ReplicaIncarnation;
  */
 public final class FlushBarrier {
   private static final long NEVER = Long.MAX_VALUE;
+  private static final long LONGEST_LAG_MILLIS = 8_000;
 
   private final RaftContext context;
   private final ReplicaSetView replicaSetView;
   private final UnflushedWrites unflushed;
   private final MicroRaftNode node;
+  private final Set<ReplicaIncarnation> followersAhead = new HashSet<>();
   private long lastRoundAnswered;
-  private long laggingSinceMillis = NEVER;
+  private long stepDownAtMillis = NEVER;
 
   public FlushBarrier(
       RaftContext context,
@@ -84,7 +89,8 @@ public final class FlushBarrier {
     if (message instanceof AppendAccepted ack
         && ack.lastIndex() > 0
         && unflushed.hold(ack.lastIndex(), () -> release(from, ack))) {
-      laggingSinceMillis = Math.min(laggingSinceMillis, context.clock().millis());
+      followersAhead.add(from);
+      stepDownAtMillis = Math.min(stepDownAtMillis, context.clock().millis() + allowedLag(ack));
       node.handle(from, termOnlyAck(ack));
     } else {
       node.handle(from, message);
@@ -97,11 +103,22 @@ public final class FlushBarrier {
 
   private boolean ownDiskLags() {
     return unflushed.ageMillis() >= RaftTimings.LEADER_TIMEOUT_MILLIS
-        && context.clock().millis() - laggingSinceMillis >= RaftTimings.LEADER_TIMEOUT_MILLIS;
+        && context.clock().millis() >= stepDownAtMillis;
+  }
+
+  /** An election gains nothing if the next leader would need this disk, or one nearly as slow. */
+  private long allowedLag(AppendAccepted ack) {
+    List<ReplicaIncarnation> others = node.otherVoters();
+    if (2 * others.stream().filter(followersAhead::contains).count() <= others.size() + 1) {
+      return LONGEST_LAG_MILLIS;
+    }
+    long followerTook = unflushed.ageMillis(ack.lastIndex());
+    return Math.clamp(3 * followerTook, RaftTimings.LEADER_TIMEOUT_MILLIS, LONGEST_LAG_MILLIS);
   }
 
   private void release(ReplicaIncarnation from, AppendAccepted ack) {
-    laggingSinceMillis = NEVER;
+    followersAhead.clear();
+    stepDownAtMillis = NEVER;
     node.handle(from, ack);
   }
 

@@ -264,8 +264,13 @@ public final class MicroRaftNode {
     return raft.state().role() == RaftRole.LEADER && raft.canQueryLinearizable();
   }
 
-  boolean isLeaderlessFollower() {
-    return raft.state().role() == RaftRole.FOLLOWER && raft.state().leader() == null;
+  boolean isCandidate() {
+    return raft.state().role() == RaftRole.CANDIDATE;
+  }
+
+  /** Whether it has no leader, and no election of its own that is still within its timeout. */
+  boolean seeksElection() {
+    return raft.mayPreVote() && raft.state().leader() == null;
   }
 
   BaseLogEntry lastEntry() {
