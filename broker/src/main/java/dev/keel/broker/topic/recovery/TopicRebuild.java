@@ -14,6 +14,7 @@ import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.Done;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.RecoveryFence;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Gather;
@@ -198,7 +199,18 @@ final class TopicRebuild {
         .map(range -> range.segment().start())
         .filter(start -> start == highest)
         .findAny()
-        .orElseGet(() -> RestoreGap.beyondUnseenGaps(highest, context.loop().random()));
+        .orElseGet(
+            () ->
+                RestoreGap.beyondUnseenGaps(highest, unseenRecoveries(), context.loop().random()));
+  }
+
+  /** The earlier ones since the newest known segment, whose number shows how many came before. */
+  private long unseenRecoveries() {
+    long newest =
+        topic.ranges().stream()
+            .map(range -> range.id().number())
+            .reduce(copies.segments().isEmpty() ? 0 : copies.segments().lastKey(), Math::max);
+    return Math.max(0, context.topics().counterFloor() - 1 - newest) / RecoveryFence.COUNTER_SPAN;
   }
 
   /** Any ranges would be right. These are the last that were seen, which suited the load. */

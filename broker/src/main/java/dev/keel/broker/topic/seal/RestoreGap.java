@@ -40,11 +40,14 @@ public final class RestoreGap {
 
   /**
    * Where a vnode's recovery goes on. A segment with no records leaves no copy, though readers have
-   * been at its start. So any number of gaps may have followed the last position that was seen.
+   * been at its start. So any number of gaps may have followed the last position that was seen, and
+   * as many again after each recovery that has left no trace either.
    */
-  public static long beyondUnseenGaps(long position, RandomGenerator random) {
+  public static long beyondUnseenGaps(
+      long position, long unseenRecoveries, RandomGenerator random) {
+    long unseen = UNSEEN_GAPS + unseenRecoveries * (2 * UNSEEN_GAPS + 1);
     long reached = position;
-    for (int gaps = 0; gaps < UNSEEN_GAPS; gaps++) {
+    for (long gaps = 0; gaps < unseen; gaps++) {
       reached += Segment.MAX_RECORDS + longestAfter(reached);
     }
     return beyond(reached, random);

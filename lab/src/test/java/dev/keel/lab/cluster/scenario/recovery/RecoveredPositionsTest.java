@@ -13,6 +13,7 @@ import dev.keel.protocol.segment.Segment;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +48,26 @@ class RecoveredPositionsTest {
   }
 
   @Test
+  void norDoesOneFromAfterARecoveryThatLeftNoTrace() {
+    List<String> topics = IntStream.range(0, 8).mapToObj(i -> vnode.inside("idle" + i)).toList();
+    for (String topic : topics) {
+      cluster.createTopic(topic);
+      vnode.rollUntil(topic, replicas -> Collections.disjoint(replicas, vnode.doomed));
+      vnode.publish(topic, "a1");
+    }
+    loseAllForAWhileAndRecover();
+    List<Cursor> saved =
+        topics.stream().map(topic -> cluster.read(topic, Start.LATEST).cursor()).toList();
+
+    loseAllForAWhileAndRecover();
+
+    for (int i = 0; i < topics.size(); i++) {
+      cluster.publish(topics.get(i), "a2");
+      assertThat(cluster.readValues(topics.get(i), Start.from(saved.get(i)))).containsExactly("a2");
+    }
+  }
+
+  @Test
   void aFailedWritersTailTakesNoIdOfALostSegment() {
     SimBroker writer = failOverToTheVnodesReplicas();
     vnode.publish(TOPIC, "a2");
@@ -77,6 +98,18 @@ class RecoveredPositionsTest {
     assertThat(running.eventsUpTo("a3")).endsWith("POSSIBLE_GAP", "a3");
     assertThat(new SkippingReader(cluster, TOPIC, Start.from(saved)).eventsUpTo("a3"))
         .containsExactly("POSSIBLE_GAP", "a3");
+  }
+
+  /** They return afterwards, so that the cluster can lose three again. */
+  private void loseAllForAWhileAndRecover() {
+    List<SimBroker> lost =
+        cluster.await(cluster.admin().freshView()).map().replicasOf(vnode.id).stream()
+            .map(cluster::withDisk)
+            .toList();
+    vnode.lose(lost);
+    vnode.recover();
+    lost.forEach(SimBroker::start);
+    cluster.runFor(Duration.ofSeconds(30));
   }
 
   /** Gives the writer that has failed with a tail, and is off. */
