@@ -9,7 +9,7 @@
 **Fix:** the note that precedes each batch now has its first and last number and a hash of its contents, without the timestamps, which KafkaJS renews. The vnode refuses a batch that shares numbers with a noted one and differs from it,
 or that lies among stored numbers and has no note. If both begin at one number, the producer is told to retry: KafkaJS then comes round to the batch that holds the numbers, and nothing fails. Otherwise the batch fails for good.
 
-**Test:** `IdempotentProduceTest.otherRecordsUnderUsedNumbersAreNotAcknowledged`, and `norUnderNumbersThatAreTooOldToCompare`.
+**Test:** `ReusedNumbersTest.otherRecordsUnderUsedNumbersAreNotAcknowledged`, and `norUnderNumbersThatAreTooOldToCompare`.
 
 **Cost:** each batch is hashed, and a note has 20 bytes more. A resend must have the same ends, and be among the last five, as in Kafka. At first a producer that had given up such a batch [could not go on](225-kafkajs-never-recovers.md).
 The notes' format changed, and the journal's version rose with it.

@@ -9,7 +9,7 @@
 **Fix:** once a batch has kept others out for 10 s without being resent (`AbandonedBatches`), the vnode restarts the name at that number, in a new incarnation, whose numbers no writer has seen.
 A listener notes and sends a batch in one incarnation only, so a stalled one cannot take the numbers back. The time decides only when to act: the name remembers what its last batches held, and one that does come again fails as *unknown*.
 
-**Test:** `IdempotentProduceTest.theNumbersOfABatchThatIsGivenUpGoToTheNext` and `andThatBatchCannotTakeThemBack`.
+**Test:** `ReusedNumbersTest.theNumbersOfABatchThatIsGivenUpGoToTheNext` and `andThatBatchCannotTakeThemBack`.
 
-**Cost:** sends fail for 10 s more after such an outage. A new batch that equals one of those last ones fails once. If that answer is lost too, and the batch was a resend, it is [stored twice](231-given-up-batch-stored-twice.md). [Late requests](235-late-requests-restart-a-name.md) can cause a restart too.
+**Cost:** sends fail for 10 s more after such an outage. At first the batch could be [stored twice](231-given-up-batch-stored-twice.md), and [late requests](235-late-requests-restart-a-name.md) could stop a producer.
 The note's request and command, and a name's notes, changed their formats.

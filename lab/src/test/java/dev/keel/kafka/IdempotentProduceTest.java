@@ -1,19 +1,13 @@
 package dev.keel.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Collections.frequency;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.ProducerOptions;
-import dev.keel.client.Start;
-import dev.keel.client.internal.InternalClient;
 import dev.keel.client.internal.produce.NameTerms;
 import dev.keel.common.Bytes;
 import dev.keel.common.TopicSettings;
-import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.lab.cluster.harness.SimBroker;
-import dev.keel.lab.cluster.harness.SimClient;
-import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.disks.Backup;
 import dev.keel.lab.cluster.scenario.recovery.DoomedVnode;
 import dev.keel.protocol.cluster.Address;
@@ -21,38 +15,19 @@ import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SequenceRules;
-import dev.keel.runtime.access.Authenticator;
-import dev.keel.simulator.testing.ExpectedToFail;
-import dev.keel.storage.StorageSettings;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One idempotent Kafka producer's batches, on connections to a simulated cluster. */
-class IdempotentProduceTest {
-  private static final String TOPIC = "arrivals";
-  private static final Address LISTENER = new Address("broker-0", 9092);
-
-  private SimCluster cluster = new SimCluster(1, 5, StorageSettings.DEFAULT);
-  private final List<KafkaExchange> exchanges = new ArrayList<>();
-
+class IdempotentProduceTest extends IdempotentProducerScenario {
   @Test
   void aBatchIsRefusedUntilTheOneBeforeItIsStored() {
     cluster.createTopic(TOPIC, TopicSettings.DEFAULT.withMinRanges(8));
@@ -254,101 +229,6 @@ class IdempotentProduceTest {
     assertThat(stored()).containsExactly("a", "b", "c", "d");
   }
 
-  /** KafkaJS takes back the numbers of a request that has failed, and gives them to the next. */
-  @ParameterizedTest
-  @ValueSource(strings = {"x", "x y", "x y z"})
-  void otherRecordsUnderUsedNumbersAreNotAcknowledged(String others) {
-    cluster.createTopic(TOPIC);
-    cluster.await(sendTimestamped(connect(), 0, 0, 10, "a", "b"));
-    String[] keys = others.split(" ");
-    ProduceResponder connection = connect();
-
-    assertThat(answer(connection, 0, 0, keys).exception()).isInstanceOf(RetriableException.class);
-    assertThat(answer(connect(), 0, 1, keys)).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
-    assertThat(cluster.await(sendTimestamped(connection, 0, 0, 20, "a", "b")))
-        .as("the resend, with new timestamps")
-        .isEqualTo(Errors.NONE);
-    assertThat(answer(connection, 0, 2, keys)).isEqualTo(Errors.NONE);
-    assertThat(stored()).containsExactlyInAnyOrder(("a b " + others).split(" "));
-  }
-
-  @Test
-  void norUnderNumbersThatAreTooOldToCompare() {
-    cluster.createTopic(TOPIC);
-    ProduceResponder connection = connect();
-    IntStream.range(0, 6).forEach(sequence -> answer(connection, 0, sequence, "a"));
-
-    assertThat(answer(connect(), 0, 0, "b")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
-  }
-
-  /** KafkaJS gives a batch up when its retries run out. If it has not, the batch comes again. */
-  @Test
-  void theNumbersOfABatchThatIsGivenUpGoToTheNext() {
-    cluster.createTopic(TOPIC);
-    answer(connect(), 0, 0, "a", "b");
-
-    insistOn(0, "c");
-    assertThat(answer(connect(), 0, 0, "c")).isEqualTo(Errors.NONE);
-    assertThat(answer(connect(), 0, 0, "c")).as("a resend").isEqualTo(Errors.NONE);
-    assertThat(answer(connect(), 0, 1, "a", "b")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
-    assertThat(answer(connect(), 0, 1, "d")).isEqualTo(Errors.NONE);
-
-    assertThat(stored()).containsExactlyInAnyOrder("a", "b", "c", "d");
-  }
-
-  /** The batch's listener stalls at each step of its way in turn. */
-  @Test
-  void andThatBatchCannotTakeThemBack() {
-    cluster.createTopic(TOPIC);
-    SimClient slow = cluster.newClient();
-    for (int number = 0; number < 30; number++) {
-      var late = send(connect(LISTENER, slow.keel()), 0, number, "late" + number);
-      cluster.runFor(Duration.ofNanos(300_000L * number));
-      slow.machine().pause();
-      cluster.runFor(Duration.ofSeconds(1));
-      insistOn(number, "next" + number);
-      slow.machine().resume();
-      cluster.await(late);
-
-      assertThat(answer(connect(), 0, number, "next" + number)).isEqualTo(Errors.NONE);
-      assertThat(stored()).containsOnlyOnce("next" + number);
-    }
-  }
-
-  /** The producer was only pausing between attempts. In the control it hears the refusal. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  @ExpectedToFail(bug = 231, with = "the stored records", cases = 2)
-  void norIsItStoredTwiceIfItsRefusalIsLost(int resends) {
-    cluster.createTopic(TOPIC);
-    answer(connect(), 0, 0, "a");
-    insistOn(0, "b");
-    assertThat(answer(connect(), 0, 0, "b")).isEqualTo(Errors.NONE);
-
-    IntStream.range(0, resends).forEach(resend -> answer(connect(), 0, 1, "a"));
-
-    assertThat(stored()).as("the stored records").containsExactlyInAnyOrder("a", "b");
-  }
-
-  @Test
-  @ExpectedToFail(bug = 235, with = "the next batch")
-  void lateRequestsDoNotStopAProducerThatHasGoneOn() {
-    cluster.createTopic(TOPIC);
-    assertThat(answer(connect(), 0, 0, "a")).isEqualTo(Errors.NONE);
-
-    insistOn(0, "late");
-
-    assertThat(Stream.generate(() -> answer(connect(), 0, 1, "b")).limit(6))
-        .as("the next batch")
-        .contains(Errors.NONE);
-  }
-
-  private void insistOn(int sequence, String key) {
-    answer(connect(), 0, sequence, key);
-    cluster.runFor(Duration.ofSeconds(11));
-    answer(connect(), 0, sequence, key);
-  }
-
   /** The application sets its own timestamps, and sends again each record that has failed. */
   @Test
   void anEqualRecordIsNotTakenForARepeatForEver() {
@@ -429,63 +309,6 @@ class IdempotentProduceTest {
         .stream()
         .map(cluster::withDisk)
         .toList();
-  }
-
-  private ProduceResponder connect() {
-    return connect(LISTENER);
-  }
-
-  private ProduceResponder connect(Address listener) {
-    return connect(listener, cluster.client());
-  }
-
-  private ProduceResponder connect(Address listener, InternalClient client) {
-    var settings = new KafkaListenerSettings(listener, listener, List.of(LISTENER), Map.of());
-    return new ProduceResponder(
-        new ConnectionContext(client, Runnable::run, () -> cluster.world().now().toNanos()),
-        ClusterMap.DEFAULT_MAX_RECORD_BYTES,
-        new MetadataResponder(
-            new ListenerDirectory(settings, Optional::empty, () -> false),
-            cluster.client().admin()),
-        new MemoryBudget(1 << 20));
-  }
-
-  private Errors answer(ProduceResponder connection, int epoch, int sequence, String... keys) {
-    return cluster.await(send(connection, epoch, sequence, keys));
-  }
-
-  private CompletableFuture<Errors> send(
-      ProduceResponder connection, int epoch, int sequence, String... keys) {
-    return sendTimestamped(connection, epoch, sequence, 1000L * epoch + sequence, keys);
-  }
-
-  /** Each record's value is its key, and it is a millisecond younger than the last. */
-  private CompletableFuture<Errors> sendTimestamped(
-      ProduceResponder connection, int epoch, int sequence, long firstMillis, String... keys) {
-    SimpleRecord[] records =
-        IntStream.range(0, keys.length)
-            .mapToObj(
-                i ->
-                    new SimpleRecord(
-                        firstMillis + i, keys[i].getBytes(UTF_8), keys[i].getBytes(UTF_8)))
-            .toArray(SimpleRecord[]::new);
-    var batch =
-        new PartitionProduceData()
-            .setRecords(
-                MemoryRecords.withIdempotentRecords(
-                    Compression.NONE, 7, (short) epoch, sequence, records));
-    var request = new ProduceRequestData();
-    request.topicData().add(new TopicProduceData().setName(TOPIC).setPartitionData(List.of(batch)));
-    exchanges.add(new KafkaExchange(new MemoryBudget(1 << 20)));
-    return connection
-        .produce(request, Authenticator.disabled().authenticate(null, "test"), exchanges.getLast())
-        .thenApply(
-            response -> response.responses().iterator().next().partitionResponses().getFirst())
-        .thenApply(response -> Errors.forCode(response.errorCode()));
-  }
-
-  private List<String> stored() {
-    return cluster.readValues(TOPIC, Start.EARLIEST);
   }
 
   private static String keyIn(KeyRange range) {

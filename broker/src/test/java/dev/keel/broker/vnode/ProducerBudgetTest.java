@@ -207,7 +207,7 @@ class ProducerBudgetTest {
   private boolean claim(Topic topic, int name) {
     var request =
         new ClaimName(topic.name(), new ProducerId(name), 1, SequenceRules.DEFAULT, owner);
-    return apply(new TopicCommand.Claim(topic.id(), request, 0));
+    return apply(new TopicCommand.Claim(topic.id(), request, 0, false));
   }
 
   private void ageAt(Duration time) {

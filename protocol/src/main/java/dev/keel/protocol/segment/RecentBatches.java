@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,15 @@ import org.jspecify.annotations.Nullable;
  * @param batches the highest numbers first
  * @param incomplete whether later ones may have been lost with the vnode, and none is noted since
  * @param abandoned the {@link Noted#contents} of the batches from before the name was restarted
+ * @param abandonedEnds the number after each of those batches, where a producer may yet go on
+ * @param restartedByMillis a time by which the name had last been restarted
  */
-public record RecentBatches(List<Noted> batches, boolean incomplete, List<Long> abandoned) {
+public record RecentBatches(
+    List<Noted> batches,
+    boolean incomplete,
+    List<Long> abandoned,
+    List<Long> abandonedEnds,
+    long restartedByMillis) {
   /**
    * One batch.
    *
@@ -40,11 +48,12 @@ public record RecentBatches(List<Noted> batches, boolean incomplete, List<Long> 
     }
   }
 
-  public static final RecentBatches NONE = new RecentBatches(List.of(), false, List.of());
+  public static final RecentBatches NONE =
+      new RecentBatches(List.of(), false, List.of(), List.of(), 0);
 
   private static final int PER_LISTENER = 5;
   private static final int MAX_LISTENERS = 3;
-  private static final int MAX_ABANDONED = PER_LISTENER * (MAX_LISTENERS + 1);
+  private static final int MAX_ABANDONED = 100;
   private static final int SEVERAL_LISTENERS = -1;
 
   /** Any other batch that shares numbers with {@code added} must have been refused. */
@@ -63,30 +72,45 @@ public record RecentBatches(List<Noted> batches, boolean incomplete, List<Long> 
                 kept.add(batch);
               }
             });
-    return new RecentBatches(List.copyOf(kept), false, abandoned);
+    return new RecentBatches(List.copyOf(kept), false, abandoned, abandonedEnds, restartedByMillis);
   }
 
   public RecentBatches asIncomplete() {
-    return new RecentBatches(batches, true, abandoned);
+    return new RecentBatches(batches, true, abandoned, abandonedEnds, restartedByMillis);
   }
 
-  /** Frees all the numbers, and remembers only what the batches held. */
-  public RecentBatches allAbandoned() {
-    Stream<Long> all = Stream.concat(batches.stream().map(Noted::contents), abandoned.stream());
-    return new RecentBatches(List.of(), incomplete, all.distinct().limit(MAX_ABANDONED).toList());
-  }
-
-  public RecentBatches withoutAbandoned(long contents) {
+  /** Frees all the numbers, and remembers only what the batches held and where they ended. */
+  public RecentBatches allAbandoned(long byMillis) {
     return new RecentBatches(
-        batches, incomplete, abandoned.stream().filter(each -> each != contents).toList());
+        List.of(),
+        incomplete,
+        latest(Noted::contents, abandoned),
+        latest(batch -> batch.last() + 1, abandonedEnds),
+        byMillis);
   }
 
-  /** The batch of other records that begins at the same number. */
+  public RecentBatches dated(long millis) {
+    return new RecentBatches(batches, incomplete, abandoned, abandonedEnds, millis);
+  }
+
+  public RecentBatches withoutAbandoned() {
+    return new RecentBatches(batches, incomplete, List.of(), List.of(), 0);
+  }
+
+  /** The batch of other records that has some of the same numbers. */
   public @Nullable Noted rivalOf(Noted batch) {
     Noted earlier = sharingNumbersWith(batch);
-    return earlier != null && earlier.first() == batch.first() && !earlier.isSameAs(batch)
-        ? earlier
-        : null;
+    return earlier == null || earlier.isSameAs(batch) ? null : earlier;
+  }
+
+  /** Whether all the batches that have followed {@code batch} are still here. */
+  public boolean hasAllAfter(Noted batch) {
+    long noted =
+        batches.stream()
+            .filter(each -> each.first() > batch.last())
+            .mapToLong(each -> each.last() - each.first() + 1)
+            .sum();
+    return noted == batches.getFirst().last() - batch.last();
   }
 
   /** The earliest, if there are several. */
@@ -102,5 +126,12 @@ public record RecentBatches(List<Noted> batches, boolean incomplete, List<Long> 
     return incomplete
         || batches.stream()
             .anyMatch(batch -> batch.last() < first && fingerprints.contains(batch.fingerprint()));
+  }
+
+  private List<Long> latest(Function<Noted, Long> field, List<Long> older) {
+    return Stream.concat(batches.stream().map(field), older.stream())
+        .distinct()
+        .limit(MAX_ABANDONED)
+        .toList();
   }
 }

@@ -29,7 +29,8 @@ final class AbandonedBatches {
     var producer = new Producer(topic, named.name());
     Wait earlier = waits.remove(producer);
     Noted holder = named.recentBatches().rivalOf(batch);
-    if (holder == null) {
+    // A late request may have been resent since, and a restart must remember that batch.
+    if (holder == null || !named.recentBatches().hasAllAfter(holder)) {
       return false;
     }
     Wait wait =

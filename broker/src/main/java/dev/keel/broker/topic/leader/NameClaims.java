@@ -46,7 +46,9 @@ final class NameClaims {
   }
 
   void claim(Topic topic, ClaimName request, Callback<NameClaim> done) {
-    Result<NameClaim> answer = topic.producers().answerWithoutChange(request);
+    long nowNanos = context.loop().nanoTime();
+    boolean gapHasLasted = gaps.hasLasted(request, nowNanos);
+    Result<NameClaim> answer = topic.producers().answerWithoutChange(request, gapHasLasted);
     if (request.first() < 1 || request.first() > MAX_SEQUENCE) {
       done.refuse(ErrorCode.BAD_REQUEST, "The sequence number is out of range.");
     } else if (request.rules().lacksTopic()) {
@@ -54,9 +56,11 @@ final class NameClaims {
     } else if (request.rules().topic() != null && !topic.id().equals(request.rules().topic())) {
       done.fail(SequenceRules.TOPIC_REMADE);
     } else if (answer != null) {
-      done.complete(gaps.review(request, answer));
+      done.complete(gaps.review(request, answer, nowNanos));
     } else {
-      var command = new TopicCommand.Claim(topic.id(), request, context.loop().random().nextLong());
+      var command =
+          new TopicCommand.Claim(
+              topic.id(), request, context.loop().random().nextLong(), gapHasLasted);
       context
           .leadership()
           .propose(command, done.delegateFailure(applied -> grant(topic, request, done)));

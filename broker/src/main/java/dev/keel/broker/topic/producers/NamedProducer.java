@@ -141,7 +141,7 @@ public record NamedProducer(
         StepFunction.NONE,
         ProducerTable.UNDATED,
         outlivesTopic,
-        recentBatches().allAbandoned(),
+        recentBatches().allAbandoned(ProducerTable.UNDATED),
         owner);
   }
 

@@ -70,7 +70,7 @@ public final class ProducerTable {
   private static final Failure ABANDONED =
       Failure.unknown(
           ErrorCode.CONFLICT,
-          "The producer has sent this batch before, under other numbers, and it may be stored.");
+          "The producer has sent an equal batch before, which may be stored: only a new producer can send it.");
 
   private static final Failure UNCLAIMED =
       Failure.refused(ErrorCode.BAD_REQUEST, "No Kafka producer has claimed that name.");
@@ -108,21 +108,24 @@ public final class ProducerTable {
   }
 
   /** The answer to a claim that would change nothing, and so needs no Raft entry; or null. */
-  public @Nullable Result<NameClaim> answerWithoutChange(ClaimName claim) {
+  public @Nullable Result<NameClaim> answerWithoutChange(ClaimName claim, boolean gapHasLasted) {
     NamedProducer known = names.get(claim.name());
     if (known == null) {
       return null;
     } else if (claim.first() < known.floor()) {
       return Result.failed(NameClaim.NUMBER_PASSED);
     } else if (claim.first() > known.next()) {
-      return claim.rules().maySkip() ? null : Result.failed(GAP);
+      // Late requests may have restarted the name behind a producer that had gone on.
+      boolean resumes =
+          gapHasLasted || known.recentBatches().abandonedEnds().contains(claim.first());
+      return resumes || claim.rules().maySkip() ? null : Result.failed(GAP);
     }
     return known.isClaimed() && known.usedByMillis() == UNDATED ? Result.ok(known.claim()) : null;
   }
 
   /** The caller has checked that there is room, if the name is new. */
-  public Result<Done> claim(ClaimName claim, long incarnation) {
-    Result<NameClaim> answer = answerWithoutChange(claim);
+  public Result<Done> claim(ClaimName claim, long incarnation, boolean gapHasLasted) {
+    Result<NameClaim> answer = answerWithoutChange(claim, gapHasLasted);
     if (answer != null) {
       return answer.map(granted -> Done.DONE);
     }
@@ -132,6 +135,10 @@ public final class ProducerTable {
     } else if (!known.isClaimed()) {
       remove(known);
       add(NamedProducer.of(claim, incarnation).withIncompleteNotes());
+    } else if (claim.first() > known.next() && !claim.rules().maySkip()) {
+      // A batch in the gap may be stored, and come again under other numbers.
+      remove(known);
+      add(known.restarted(incarnation, claim.first()));
     } else {
       use(claim.first() > known.next() ? known.skippedTo(claim.first()) : known);
     }
@@ -166,22 +173,22 @@ public final class ProducerTable {
     } else if (batch.last() < known.floor()) {
       return Result.failed(NameClaim.NUMBER_PASSED);
     }
-    // The writers compare only numbers, and would call other records duplicates.
     RecentBatches recent = known.recentBatches();
-    if (recent.rivalOf(batch) != null) {
+    if (recent.abandoned().contains(batch.contents())) {
+      // Each time: a refusal can be lost, and nothing tells a resend from an equal batch that is
+      // new.
+      return Result.failed(ABANDONED);
+    }
+    // The writers compare only numbers, and would call other records duplicates.
+    RecentBatches.Noted rival = recent.rivalOf(batch);
+    if (rival != null) {
       if (successor != null && known.floor() <= batch.first() && batch.first() <= known.next()) {
         remove(known);
         add(known.restarted(successor, batch.first()));
       }
-      return Result.failed(NUMBERS_TAKEN);
-    }
-    RecentBatches.Noted earlier = recent.sharingNumbersWith(batch);
-    if (earlier == null ? batch.first() < known.next() : !earlier.isSameAs(batch)) {
+      return Result.failed(rival.first() == batch.first() ? NUMBERS_TAKEN : NUMBERS_USED);
+    } else if (batch.first() < known.next() && recent.sharingNumbersWith(batch) == null) {
       return Result.failed(NUMBERS_USED);
-    } else if (recent.abandoned().contains(batch.contents())) {
-      // The producer does not retry after this, so an equal batch that comes later is a new one.
-      use(known.with(recent.withoutAbandoned(batch.contents())));
-      return Result.failed(ABANDONED);
     }
     use(known.noting(batch));
     return Result.ok(Done.DONE);
@@ -264,6 +271,13 @@ public final class ProducerTable {
     return isDue(
             names.values().stream().mapToLong(NamedProducer::usedByMillis), NAME_EXPIRY_MILLIS, now)
         || isDue(
+            names.values().stream()
+                .map(NamedProducer::recentBatches)
+                .filter(recent -> !recent.abandoned().isEmpty())
+                .mapToLong(RecentBatches::restartedByMillis),
+            NAME_EXPIRY_MILLIS,
+            now)
+        || isDue(
             segments.stream().mapToLong(SegmentProducers::sealedByMillis),
             SEGMENT_EXPIRY_MILLIS,
             now);
@@ -271,6 +285,7 @@ public final class ProducerTable {
 
   /** Dates what has no date, or one in the future, and forgets what has expired. */
   public void age(MajorityTime now) {
+    List.copyOf(names.values()).forEach(named -> ageAbandoned(named, now));
     for (NamedProducer named : List.copyOf(names.values())) {
       if (named.usedByMillis() > now.latestMillis()) {
         put(named.dated(now.latestMillis()));
@@ -364,6 +379,18 @@ public final class ProducerTable {
   private static boolean isDue(LongStream dates, long expiryMillis, MajorityTime now) {
     return dates.anyMatch(
         date -> date > now.latestMillis() || now.earliestMillis() - date > expiryMillis);
+  }
+
+  private void ageAbandoned(NamedProducer named, MajorityTime now) {
+    RecentBatches recent = named.recentBatches();
+    if (recent.abandoned().isEmpty()) {
+      return;
+    }
+    if (recent.restartedByMillis() > now.latestMillis()) {
+      put(named.with(recent.dated(now.latestMillis())));
+    } else if (now.earliestMillis() - recent.restartedByMillis() > NAME_EXPIRY_MILLIS) {
+      put(named.with(recent.withoutAbandoned()));
+    }
   }
 
   private @Nullable NamedProducer withId(ProducerId id) {

@@ -93,9 +93,10 @@ public sealed interface TopicCommand {
     }
   }
 
-  /** Grants a claim of a name. The {@code incarnation} is used if the name is new. */
+  /** Grants a claim of a name. The {@code incarnation} is used if the name is new or restarts. */
   @Tag(40)
-  record Claim(TopicId topic, TopicRequest.ClaimName request, long incarnation)
+  record Claim(
+      TopicId topic, TopicRequest.ClaimName request, long incarnation, boolean gapHasLasted)
       implements TopicCommand {}
 
   /** These names may have sent up to these numbers. */

@@ -42,7 +42,7 @@ public final class VnodeProducers {
           ErrorCode.CONFLICT,
           "The topic remembers as many named producers as it can: use one of them, or wait until some have been silent for a day.");
     }
-    return table.claim(claim.request(), claim.incarnation());
+    return table.claim(claim.request(), claim.incarnation(), claim.gapHasLasted());
   }
 
   Result<Done> raiseFloors(Topic topic, Map<ProducerId, Long> lastSequences) {
