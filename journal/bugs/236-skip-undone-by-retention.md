@@ -6,8 +6,9 @@
 
 **Cause:** a skip notes only the floor of its time. The gap later becomes part of the floor, which is then above that.
 
-**Open:** no fix has been built. The skip would have to keep its gaps. To note their ends as its floor would hide the later expiry of unread records before them.
+**Fix:** a topic with skips keeps a second floor, which only deleted records raise, and judges their groups by that (`GroupSkips`). One serves them all, since a new gap ends every skip.
+To note the gaps' ends as a skip's floor would have hidden the later expiry of unread records before them.
 
-**Test:** `LostSealedSegmentTest.aGroupsSkipOutlastsTheExpiryOfWhatItHasRead`, whose run with an expiry is expected to fail.
+**Test:** `LostSealedSegmentTest.aGroupsSkipOutlastsTheExpiryOfWhatItHasRead`, and `butNotTheExpiryOfWhatItHadYetToReadBeforeTheGap`.
 
-**Cost:** none.
+**Cost:** one more floor for a topic with skips. Format: a snapshot item.

@@ -1,5 +1,7 @@
 package dev.keel.broker.topic.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.keys.KeyRange;
@@ -116,8 +118,10 @@ public final class Gaps {
    * Why a reader, or a member of this group, may not go on; or null if nothing is missing ahead.
    */
   @Nullable Failure refusalOf(
-      TopicName name, Floor floor, StepFunction from, @Nullable GroupName group) {
+      TopicName name, Floor topicFloor, StepFunction from, @Nullable GroupName group) {
     StepFunction skippedFloor = skips.floorOf(group);
+    Floor floor =
+        skippedFloor == null ? topicFloor : requireNonNullElse(skips.withoutGaps(), topicFloor);
     StepFunction cursor = skippedFloor == null ? from : from.raisedTo(skippedFloor);
     String hint = group == null ? "" : " An operator does that with `keel group skip`.";
     if (floor.hasOvertaken(cursor)) {

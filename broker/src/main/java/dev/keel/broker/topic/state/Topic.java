@@ -314,8 +314,17 @@ public final class Topic {
   }
 
   Result<Done> skipFor(GroupName group) {
-    gaps.skips().put(group, floor());
+    gaps.skips().add(group, floor);
     return Result.ok(Done.DONE);
+  }
+
+  /** The heap that its groups' skips take. */
+  public long skipBytes() {
+    return gaps.skips().bytes();
+  }
+
+  public long bytesToSkipFor(GroupName group) {
+    return GroupSkips.bytesOf(group, floor());
   }
 
   void alter(TopicSettings changed) {
@@ -400,6 +409,7 @@ public final class Topic {
           return Optional.empty();
         });
     floor = gaps.expireWith(gone, floor.max(raised));
+    gaps.skips().expire(raised);
     skipped.dropBelow(floor());
     gone.forEach(segment -> skippedNumbers.dropBelow(segment.id().number()));
     return gone;
@@ -456,8 +466,7 @@ public final class Topic {
     sealedSegments.save(name, out);
     gaps.all().forEach(gap -> out.accept(new TopicSnapshotItem.Lost(name, gap)));
     gaps.possible().forEach(gap -> out.accept(new TopicSnapshotItem.PossiblyLost(name, gap)));
-    gaps.skips()
-        .forEach((group, at) -> out.accept(new TopicSnapshotItem.GroupSkip(name, group, at)));
+    gaps.skips().save(name, out);
     if (!floor.isExact()) {
       out.accept(new TopicSnapshotItem.InexactFloor(name, floor));
     }

@@ -60,6 +60,9 @@ public sealed interface TopicSnapshotItem {
   record GroupSkip(TopicName topic, GroupName group, StepFunction floor)
       implements TopicSnapshotItem {}
 
+  @Tag(236)
+  record FloorWithoutGaps(TopicName topic, Floor floor) implements TopicSnapshotItem {}
+
   @Tag(150)
   record InexactFloor(TopicName topic, Floor floor) implements TopicSnapshotItem {}
 

@@ -581,6 +581,8 @@ public final class TopicStateMachine {
           requireNonNull(byName.get(topic)).gaps().add(gap);
       case TopicSnapshotItem.GroupSkip(var topic, var group, var floor) ->
           requireNonNull(byName.get(topic)).gaps().skips().put(group, floor);
+      case TopicSnapshotItem.FloorWithoutGaps(var topic, var floor) ->
+          requireNonNull(byName.get(topic)).gaps().skips().restore(floor);
       case TopicSnapshotItem.InexactFloor(var topic, var floor) ->
           requireNonNull(byName.get(topic)).restore(floor);
       case TopicSnapshotItem.Skipped(var topic, var skip) ->
