@@ -82,6 +82,7 @@ final class VnodeLeader {
   private final TopicLeader topicLeader;
   private final Coordinator coordinator;
   private final HistoryBudget history;
+  private final SkipBudget skips;
   private final GroupLagSampler lag;
   private final long lastHash;
   private boolean resigned;
@@ -101,6 +102,7 @@ final class VnodeLeader {
     this.topics = state.topics();
     this.groups = state.groups();
     this.history = new HistoryBudget(context.loop()::nanoTime, topics, this::historyBudgetBytes);
+    this.skips = new SkipBudget(context.loop()::nanoTime, topics, this::historyBudgetBytes);
     this.lastHash = state.lastHash();
     int arcVersion = state.arcVersion();
     this.topicLeader =
@@ -193,6 +195,8 @@ final class VnodeLeader {
     switch (request) {
       case TopicRequest<?> tooMuch when history.refuses(tooMuch) ->
           done.fail(HistoryBudget.EXHAUSTED);
+      case TopicRequest.SkipForGroup skip when !skips.tryCharge(skip) ->
+          done.fail(SkipBudget.EXHAUSTED);
       case TopicRequest<?> aboutTopic -> topicLeader.handle(aboutTopic, done);
       case GroupRequest<?> aboutGroup -> coordinator.handle(aboutGroup, reply, done);
       case ConfirmFetches confirm -> coordinator.confirm(confirm.claims(), confirm.replyTo(done));
