@@ -96,17 +96,16 @@ public final class PositionResolver {
       done.fail(DecodedCursor.TAKEN_BACK);
       return;
     }
+    StepFunction proven = provenWithoutWriters(topic, positions, signedEnds);
     ActiveRangeQuery.<Done>askAll(
         topic,
         (range, isSuccessor, checked) -> {
-          StepFunction within = KeySet.of(range.keys()).select(positions);
-          long highest = within.highest();
-          if (highest <= range.segment().start()) {
-            checked.ok(Done.DONE);
-          } else if (locator.lacksMajority(range) && isProven(within, range, signedEnds)) {
+          StepFunction unproven =
+              inSegment(range, positions).above(KeySet.of(range.keys()).select(proven));
+          if (unproven.isEmpty()) {
             checked.ok(Done.DONE);
           } else {
-            checkAtWriter(topic, range, highest, checked);
+            checkAtWriter(topic, range, unproven.highest(), checked);
           }
         },
         done.delegateFailure(
@@ -130,9 +129,27 @@ public final class PositionResolver {
                         : Result.failed(DecodedCursor.BEYOND_END))));
   }
 
-  private boolean isProven(StepFunction positions, ActiveRange range, List<SignedEnd> signedEnds) {
-    StepFunction inSegment = positions.above(StepFunction.flat(range.segment().start()));
-    return inSegment.above(signer.provenBy(signedEnds, inSegment)).isEmpty();
+  /** One pass for all the ranges, since a caller may send tens of thousands of ends. */
+  private StepFunction provenWithoutWriters(
+      Topic topic, StepFunction positions, List<SignedEnd> signedEnds) {
+    if (signedEnds.isEmpty()) {
+      return StepFunction.NONE;
+    }
+    StepFunction inDoubt =
+        StepFunction.maxOf(
+            topic.ranges().stream()
+                .filter(locator::lacksMajority)
+                .map(range -> inSegment(range, positions))
+                .toList());
+    List<SignedEnd> own =
+        signedEnds.stream().filter(end -> end.topic().equals(topic.id())).toList();
+    return new KeySet(inDoubt).select(signer.provenBy(own, inDoubt));
+  }
+
+  private static StepFunction inSegment(ActiveRange range, StepFunction positions) {
+    return KeySet.of(range.keys())
+        .select(positions)
+        .above(StepFunction.flat(range.segment().start()));
   }
 
   /** Reads some of the next segment of the first keys that have one. */
