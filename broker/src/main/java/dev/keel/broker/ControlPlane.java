@@ -110,7 +110,13 @@ final class ControlPlane implements RpcHandler {
     ConnectionPool peers = membership.connections();
     ConnectionPool replicas =
         new ConnectionPool(
-            loop, network, Plane.DATA, self, watermarks, PeerDirectory.of(() -> view));
+            loop,
+            network,
+            Plane.DATA,
+            self,
+            authenticator.peerSecret(),
+            watermarks,
+            PeerDirectory.of(() -> view));
     replicas.followTimeoutsOf(peers);
     RetryBudget retries = new RetryBudget(loop);
     PeerEventLog peerLog = new PeerEventLog(loop, self, peers, metrics.events());
@@ -166,7 +172,7 @@ final class ControlPlane implements RpcHandler {
             loop,
             self,
             watermarks,
-            authenticator.isEnabled() ? new BrokersOnlyHandler(this) : this,
+            authenticator.isEnabled() ? new BrokersOnlyHandler(authenticator, this) : this,
             metadata.heapBytes());
     raft.onDivergence(() -> vnodes.host(view().map()));
     membership.onChange(peerLog::update);

@@ -125,10 +125,13 @@ final class DataPlane implements RpcHandler {
       RpcHandler control,
       Consumer<DiskId> onOtherRing) {
     PeerDirectory directory = PeerDirectory.of(() -> view);
+    var secret = authenticator.peerSecret();
     this.peers =
-        new ConnectionPool(loop, network, Plane.DATA, identity.disk(), watermarks, directory);
+        new ConnectionPool(
+            loop, network, Plane.DATA, identity.disk(), secret, watermarks, directory);
     ConnectionPool leaders =
-        new ConnectionPool(loop, network, Plane.CONTROL, identity.disk(), watermarks, directory);
+        new ConnectionPool(
+            loop, network, Plane.CONTROL, identity.disk(), secret, watermarks, directory);
     this.loop = loop;
     this.proof = proof;
     this.quorumGate = new QuorumGate(loop, identity.disk(), proof, peers);

@@ -1,5 +1,6 @@
 package dev.keel.broker.access;
 
+import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.access.Permission;
 import dev.keel.protocol.access.ResourceType;
 import dev.keel.protocol.access.Right;
@@ -81,6 +82,11 @@ public final class AccessEnforcer implements RpcHandler {
     return caller.broker() != null
         || (authenticator.accepts(caller.secret())
             && sessions.authenticate(caller) instanceof Result.Ok);
+  }
+
+  @Override
+  public boolean acceptsPeer(@Nullable AccessSecret secret) {
+    return authenticator.acceptsPeer(secret);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.identity.AccessListFile;
 import dev.keel.protocol.access.AccessList;
+import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cluster.MemberState;
 import dev.keel.protocol.result.Callback;
 import dev.keel.runtime.Disk;
@@ -59,6 +60,10 @@ public final class AccessListStore {
 
   public boolean isEnforced() {
     return authenticator.isEnabled();
+  }
+
+  public @Nullable AccessSecret peerSecret() {
+    return authenticator.peerSecret();
   }
 
   public AccessList current() {

@@ -1,17 +1,26 @@
 package dev.keel.broker.access;
 
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
+import dev.keel.runtime.access.Authenticator;
 import dev.keel.runtime.rpc.RpcHandler;
 import dev.keel.runtime.rpc.ServerConnection;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses a client that dials the control loop, which would bypass the {@link AccessEnforcer}. */
-public record BrokersOnlyHandler(RpcHandler next) implements RpcHandler {
+public record BrokersOnlyHandler(Authenticator authenticator, RpcHandler next)
+    implements RpcHandler {
   @Override
   public boolean accepts(ServerConnection caller) {
     return caller.broker() != null;
+  }
+
+  @Override
+  public boolean acceptsPeer(@Nullable AccessSecret secret) {
+    return authenticator.acceptsPeer(secret);
   }
 
   @Override

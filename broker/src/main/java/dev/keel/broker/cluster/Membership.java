@@ -161,6 +161,7 @@ public final class Membership {
             network,
             Plane.CONTROL,
             identity.disk(),
+            accessList.peerSecret(),
             watermarkTracker.controlWatermarks(),
             PeerDirectory.of(this::view));
     var calls = new TimedCalls(loop, connections);

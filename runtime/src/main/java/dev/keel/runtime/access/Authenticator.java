@@ -59,6 +59,7 @@ public final class Authenticator {
           AccessRule.cluster(Right.ADMIN));
   private static final String BOOTSTRAP = "(bootstrap)";
   private static final String GATEWAY = "(gateway)";
+  private static final String PEER = "(peer)";
 
   /** {@code byId} also has the tokens of an earlier list that this one has not reached yet. */
   private record Known(AccessList list, Map<Long, TokenState> byId) {}
@@ -66,6 +67,7 @@ public final class Authenticator {
   private final List<AccessSecret> bootstrap;
   private final List<TokenState> operators;
   private final List<TokenState> gateways;
+  private final List<TokenState> peers;
   private final Principal anyone = new Principal(unrestricted("(anyone)", Bytes.EMPTY), "", false);
   private volatile Supplier<@Nullable Failure> doubt = () -> null;
   private volatile Known known = new Known(AccessList.EMPTY, Map.of());
@@ -81,6 +83,7 @@ public final class Authenticator {
         bootstrap.stream().map(secret -> unrestricted(BOOTSTRAP, secret.hash())).toList();
     this.gateways =
         derive(GATEWAY).stream().map(secret -> unrestricted(GATEWAY, secret.hash())).toList();
+    this.peers = derive(PEER).stream().map(secret -> unrestricted(PEER, secret.hash())).toList();
   }
 
   public Authenticator(AccessSecret bootstrap) {
@@ -101,6 +104,18 @@ public final class Authenticator {
    */
   public Optional<AccessSecret> gatewaySecret() {
     return derive(GATEWAY).stream().findFirst();
+  }
+
+  /** What this broker greets others with, if it checks tokens. It gives a client no right. */
+  public @Nullable AccessSecret peerSecret() {
+    return isEnabled() ? bootstrap.getFirst().derive(PEER) : null;
+  }
+
+  /** Whether a broker that greets with this uses a bootstrap token that this one accepts. */
+  public boolean acceptsPeer(@Nullable AccessSecret secret) {
+    return secret == null
+        ? !isEnabled()
+        : peers.stream().anyMatch(peer -> peer.hasHash(secret.hash()));
   }
 
   /** For each bootstrap token, a secret that every broker has and no client does. */

@@ -73,21 +73,6 @@ public final class ConnectionPool {
   private @Nullable Timer ticker;
   private boolean closed;
 
-  /**
-   * Any thread may make a pool, but only {@code loop} may use it.
-   *
-   * @param self this broker's disk, or null in a client
-   */
-  public ConnectionPool(
-      Loop loop,
-      Network network,
-      Plane plane,
-      @Nullable DiskId self,
-      WatermarkExchange watermarks,
-      PeerDirectory directory) {
-    this(loop, network, plane, self, null, watermarks, directory);
-  }
-
   /** A client's pool, which presents {@code secret} on each connection. */
   public static ConnectionPool ofClient(
       Loop loop, Network network, @Nullable AccessSecret secret, PeerDirectory directory) {
@@ -95,7 +80,13 @@ public final class ConnectionPool {
         loop, network, Plane.CLIENTS, null, secret, WatermarkExchange.NONE, directory);
   }
 
-  private ConnectionPool(
+  /**
+   * Any thread may make a pool, but only {@code loop} may use it.
+   *
+   * @param self this broker's disk, or null in a client
+   * @param secret presented on each connection
+   */
+  public ConnectionPool(
       Loop loop,
       Network network,
       Plane plane,
@@ -138,7 +129,7 @@ public final class ConnectionPool {
   /** A pool for a process that has no journal. */
   public ConnectionPool(
       Loop loop, Network network, Plane plane, @Nullable DiskId self, PeerDirectory directory) {
-    this(loop, network, plane, self, WatermarkExchange.NONE, directory);
+    this(loop, network, plane, self, null, WatermarkExchange.NONE, directory);
   }
 
   public void listen(Listener listener) {

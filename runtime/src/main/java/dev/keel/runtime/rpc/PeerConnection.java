@@ -35,9 +35,12 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The calling end of a connection to one broker. When that fails, it dials again by itself. */
 final class PeerConnection implements Connection.Handler {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
   private static final Duration ESTABLISHED_AFTER = Duration.ofSeconds(3);
   private static final Duration SEED_IDLE_LIMIT = Duration.ofSeconds(2);
@@ -86,6 +89,7 @@ final class PeerConnection implements Connection.Handler {
   private int watches;
   private boolean reportedLate;
   private boolean wentSilent;
+  private boolean wasTurnedAway;
 
   // In ticks.
   private long now;
@@ -151,11 +155,11 @@ final class PeerConnection implements Connection.Handler {
     return state == State.CLOSED;
   }
 
-  /** Whether it was last lost through silence, and not because its socket closed. */
   boolean hasSocket() {
     return socket != null;
   }
 
+  /** Whether it was last lost through silence, and not because its socket closed. */
   boolean wentSilent() {
     return wentSilent;
   }
@@ -317,6 +321,7 @@ final class PeerConnection implements Connection.Handler {
         }
       }
       case Frame.Answer answer -> calls.answer(answer);
+      case Frame.Refusal refusal when state != State.UP -> turnedAway(refusal.failure());
       case Frame.Refusal refusal -> calls.fail(refusal);
       case Notice notice -> report((listener, disk) -> listener.hear(disk, notice));
       case Frame.Flushed flushed -> shared.watermarks().onPeerWatermark(flushed.watermark());
@@ -384,11 +389,20 @@ final class PeerConnection implements Connection.Handler {
     }
     state = State.UP;
     reportedLate = false;
+    wasTurnedAway = false;
     backoff.reset();
     act(detector.connected());
     unsent.forEach(this::send);
     unsent.clear();
     report(ConnectionPool.Listener::up);
+  }
+
+  private void turnedAway(Failure why) {
+    if (!wasTurnedAway) {
+      LOG.warn("This broker is turned away by {}. {}", this, why.message());
+    }
+    wasTurnedAway = true;
+    fail();
   }
 
   private void submit(Frame frame) {

@@ -57,6 +57,11 @@ public final class ServerConnection implements Connection.Handler {
       Failure.refused(
           ErrorCode.UNSUPPORTED, "The broker does not know that request: upgrade the brokers.");
 
+  private static final Failure OTHER_BOOTSTRAP_TOKEN =
+      Failure.refused(
+          ErrorCode.UNAVAILABLE,
+          "The two brokers have different bootstrap tokens, or only one has any: give every broker the same --bootstrap-token-file, and restart those that had another.");
+
   private final Loop loop;
   private final Connection connection;
   private final DiskId self;
@@ -247,11 +252,13 @@ public final class ServerConnection implements Connection.Handler {
     } else if (!first.versions().overlaps(VersionRange.PROTOCOL)) {
       // The caller closes the connection, once it has read why. Any call of its own closes it too.
       send(Frame.CODEC.encode(new Frame.Welcome()));
-    } else if (first.to() == null || first.to().equals(self)) {
-      welcome(first);
-    } else {
-      onClosed();
+    } else if (first.to() != null && !first.to().equals(self)) {
       // It wants a disk that was once at this address.
+      onClosed();
+    } else if (first.from() != null && !handler.acceptsPeer(first.secret())) {
+      send(Frame.CODEC.encode(new Frame.Refusal(0, OTHER_BOOTSTRAP_TOKEN)));
+    } else {
+      welcome(first);
     }
   }
 
