@@ -13,12 +13,16 @@
 - A broker that has passed takes no map from a stranger while most of its own roster is up (`GossipMessenger`).
 - A broker does not adopt a map that lacks it, and has never had some disk of its own roster. It stays out, and logs why (`ClusterMapStore`).
 
-**Open:** a missed broker does not always stop. No fix has been tried for these three cases.
+Three cases were left at first. In the worst, a missed broker passed its check with three emptied ones, which handed its map to the copies, and it had all three set aside.
 
-- Emptied brokers count by name towards its check. If they and it are most of the later cluster, and start before the copies, it passes, and they hand its map to the copies. With three copies among seven real brokers, one missed broker so had all three set aside, and the restore had to be made again. Copies follow likewise if most of the later cluster was missed, and runs.
-- If the cluster has moved to new machines since the backup, it asks none of the restored brokers. It stays out, but runs on.
-- A later map proves nothing once the restored cluster has recovered its root, or has lost 512 disks. Then only watermarks stop a missed broker.
+- A broker that its own map does not use gives that map only to one that has none.
+- A broker whose quorum rests on empty stand-ins serves, but has no disk set aside: the accused stops instead. It goes on with its check, and stops if most are behind.
+- A broker with no working cluster asks a stranger for its root every 5 s. It stops if that root has a majority, and has never had a disk of its own roster (`RestoredRootCheck`). That covers a move to new machines, and the empty brokers that took a missed one's map.
+- A disk stops if a later map has no record of it, whatever the era. The root registers no such disk, and no newcomer whose map is later than its own.
 
-**Test:** `RestoreAfterReplacementsTest`. Three of its tests are expected to fail, one for each open case. None loses 512 disks.
+Two limits cannot be removed. If half of the later cluster is missed, or a broker of the copies' roster is never stopped, nothing tells a copy from one disk that has been rolled back, and it is set aside. And a missed broker that never meets a restored one cannot know.
 
-**Cost:** new fields in `CheckDisk` and its reply, and up to about 6 KB in the map. A broker that is off the roster hears of no new map while half of the cluster is down. A disk that was replaced, and does not know it yet, no longer counts towards another broker's start.
+**Test:** `RestoreAfterReplacementsTest`. None of its tests loses 512 disks.
+
+**Cost:** a broker must be emptied if a recovery of the root never heard that it had joined, or if 512 disks have left since it did. An old copy stops, and is not set aside, while half of its witness's peers are empty or away.
+New fields in `Register`, `CheckDisk` and its reply, and up to about 6 KB in the map. A broker that is off the roster hears of no new map while half of the cluster is down. A disk that was replaced, and does not know it yet, no longer counts towards another broker's start.

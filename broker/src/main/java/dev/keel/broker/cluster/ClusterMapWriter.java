@@ -113,6 +113,12 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
           "This broker was off the roster when the root was recovered, so stop it. If it is started again, it joins anew.");
       return;
     }
+    if (mayBeOfAnotherHistory(request, map)) {
+      done.refuse(
+          ErrorCode.CONFLICT,
+          "This broker's map is not the root's. If that lasts, the cluster has been restored from a backup: start this broker with an empty directory.");
+      return;
+    }
     Broker holder = map.brokerNamed(broker.id()).orElse(null);
     boolean sameDisk = holder == null || holder.disk().equals(broker.disk());
     var command =
@@ -142,6 +148,15 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
     } else {
       gossipMessenger.findOtherProcess(holder, PING_TIMEOUT, decide);
     }
+  }
+
+  /**
+   * A newcomer with a later map, or one that has joined unknown to this map, may have been left out
+   * of a restore. Otherwise gossip soon brings the two maps together.
+   */
+  private static boolean mayBeOfAnotherHistory(ClusterRequest.Register request, ClusterMap map) {
+    return !map.hasRecordOf(request.broker().disk())
+        && (request.epoch() > map.epoch() || !request.empty());
   }
 
   /** A recovered root does not know whom the old one removed. */

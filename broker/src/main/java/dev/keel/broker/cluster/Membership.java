@@ -208,7 +208,7 @@ public final class Membership {
         new BrokerRegistration(members, mapStore, connections, gossipMessenger, onMustStop);
     termGaps =
         new TermGaps(rollbackCheck::isAbsent, localDisk.offVolume().wasFound(), loop.random());
-    mapStore.onLostOrder(onMustStop);
+    mapStore.onMustStop(onMustStop);
     mapStore.onChange(() -> members.announce(false));
     mapStore.onChange(minorityDetector::rosterChanged);
     mapStore.onChange(() -> rollbackCheck.onMap(requireNonNull(mapStore.current())));

@@ -182,11 +182,27 @@ public record ClusterMap(
    * proves nothing.
    */
   public boolean hasNeverHad(DiskId disk, long earlierEpoch) {
-    return broker(disk).isEmpty()
-        && earlierEpoch < epoch
-        && Era.of(earlierEpoch).equals(Era.of(epoch))
-        && (former.size() < MAX_FORMER_DISKS || former.getFirst().lastEpoch() < earlierEpoch)
-        && former.stream().noneMatch(left -> left.disk().equals(disk));
+    return earlierEpoch < epoch && recallsAllSince(earlierEpoch) && !hasRecordOf(disk);
+  }
+
+  /**
+   * Whether the other's roster has a disk that had not joined by this map, or not in its history.
+   */
+  public boolean lacksAJoinOf(ClusterMap other) {
+    return recallsAllSince(other.epoch)
+        && other.roster.stream().anyMatch(broker -> !hasRecordOf(broker.disk()));
+  }
+
+  /** Whether a disk is in use, or among the last to have left the roster. */
+  public boolean hasRecordOf(DiskId disk) {
+    return broker(disk).isPresent()
+        || former.stream().anyMatch(left -> left.disk().equals(disk))
+        || hasReplicaOn(disk);
+  }
+
+  private boolean recallsAllSince(long otherEpoch) {
+    return Era.of(otherEpoch).equals(Era.of(epoch))
+        && (former.size() < MAX_FORMER_DISKS || former.getFirst().lastEpoch() < otherEpoch);
   }
 
   /** Every Raft group: the root, and then the vnodes in the order of the ring. */

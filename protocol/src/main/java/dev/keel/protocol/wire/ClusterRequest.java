@@ -54,9 +54,10 @@ public sealed interface ClusterRequest<R> extends Request<R> {
    *
    * @param empty whether its disk has never been on the roster, and so holds no vote or record
    * @param startEpoch the map's epoch when this boot began
+   * @param epoch of the caller's map
    */
   @Tag(503)
-  record Register(Broker broker, boolean empty, long startEpoch)
+  record Register(Broker broker, boolean empty, long startEpoch, long epoch)
       implements ClusterRequest<ClusterMap>, BetweenBrokers {}
 
   /** Passes an {@link Init} on to the broker with the lowest disk id, which decides it. */
@@ -141,7 +142,7 @@ public sealed interface ClusterRequest<R> extends Request<R> {
        */
       @Tag(2)
       DISPUTED,
-      /** So have half of the roster's disks, which is too many to set aside. */
+      /** So may have half of the roster's disks, which is too many to set aside. */
       @Tag(3)
       BEHIND_WITH_HALF
     }

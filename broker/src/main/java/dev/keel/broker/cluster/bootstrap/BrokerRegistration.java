@@ -68,7 +68,7 @@ public final class BrokerRegistration {
       inFlight = true;
       connections.call(
           root.leader(),
-          new ClusterRequest.Register(members.self().broker(), empty, startEpoch),
+          new ClusterRequest.Register(members.self().broker(), empty, startEpoch, mapStore.epoch()),
           result -> {
             inFlight = false;
             Callback.<ClusterMap>of(mapStore::offer, this::onRefusal).complete(result);

@@ -2,14 +2,17 @@ package dev.keel.broker.cluster.bootstrap;
 
 import dev.keel.broker.cluster.map.ClusterMapStore;
 import dev.keel.broker.identity.WatermarkTracker;
+import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.wire.ClusterRequest.CheckDisk;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Compares other disks with the flush watermarks that this broker has seen of them, and their maps
@@ -73,6 +76,12 @@ public final class RollbackWitness {
 
   boolean isBehind(DiskId disk) {
     return behind.contains(disk);
+  }
+
+  /** By disk and not by name, since empty stand-ins vouch for no history. */
+  boolean areMostWith(ClusterMap map, Predicate<DiskId> isUp) {
+    List<DiskId> serving = map.serving().stream().map(Broker::disk).toList();
+    return 2 * serving.stream().filter(isUp.and(disk -> !isBehind(disk))).count() > serving.size();
   }
 
   /** Whether half of the roster's disks are behind, counting those that are not yet rebuilt. */

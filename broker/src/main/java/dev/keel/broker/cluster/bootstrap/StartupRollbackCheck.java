@@ -20,8 +20,10 @@ import dev.keel.runtime.Deferred;
 import dev.keel.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -62,9 +64,16 @@ public final class StartupRollbackCheck {
   /** A start that was cut off for longer may be older than peers that cannot date a removal. */
   private static final Duration DATES_THE_START_FOR = Duration.ofSeconds(10);
 
+  static final Failure LEFT_OUT =
+      Failure.refused(
+          ErrorCode.WRONG_CLUSTER,
+          "Most other brokers have been restored from a backup, and this data directory is later than that. If that was meant, start this broker with an empty one. If not, keep it, and start them with their latest directories.");
+
   private enum State {
     ASKING,
     WAITING,
+    /** The broker serves, but has no disk set aside, and may yet find that it was left out. */
+    PASSED_BY_STAND_INS,
     PASSED,
     FAILED
   }
@@ -84,6 +93,7 @@ public final class StartupRollbackCheck {
   private final Set<BrokerId> answered = new HashSet<>();
   private final Set<BrokerId> agreeing = new HashSet<>();
   private final Set<BrokerId> disputing = new HashSet<>();
+  private final Map<BrokerId, DiskId> standIns = new HashMap<>();
   private final Set<BrokerId> dueAgain = new HashSet<>();
   private State state;
   private final long startNanos;
@@ -126,6 +136,7 @@ public final class StartupRollbackCheck {
    * for the next round.
    */
   public void start() {
+    new RestoredRootCheck(loop, members, mapStore, witness, calls, onMustStop).start();
     Deferred askAgain = new Deferred(loop, this::askRemainingPeers);
     members.onChange(
         () -> {
@@ -136,7 +147,7 @@ public final class StartupRollbackCheck {
   }
 
   public boolean hasPassed() {
-    return state == State.PASSED;
+    return state == State.PASSED || state == State.PASSED_BY_STAND_INS;
   }
 
   /** Whether a disk on the roster has yet to say how far it saw this one flush. */
@@ -218,20 +229,15 @@ public final class StartupRollbackCheck {
             done.ok(map);
           } else if (behind) {
             done.refuse(ErrorCode.WRONG_CLUSTER, "The caller's disk is an old copy.");
-          } else if (!map.uses(caller) && !areMostWith(map)) {
+          } else if (!map.uses(identity.disk())) {
+            done.refuse(
+                ErrorCode.UNAVAILABLE, "This broker has not joined, and vouches for no map.");
+          } else if (!map.uses(caller) && !witness.areMostWith(map, members::isUp)) {
             done.refuse(ErrorCode.UNAVAILABLE, "Too few brokers are up to confirm this map.");
           } else {
             done.ok(map);
           }
         });
-  }
-
-  /** By disk and not by name, since empty stand-ins vouch for no history. */
-  private boolean areMostWith(ClusterMap map) {
-    List<DiskId> serving = map.serving().stream().map(Broker::disk).toList();
-    return 2
-            * serving.stream().filter(disk -> members.isUp(disk) && !witness.isBehind(disk)).count()
-        > serving.size();
   }
 
   private CheckDisk.Finding findingOf(boolean behind) {
@@ -241,7 +247,9 @@ public final class StartupRollbackCheck {
     if (!hasPassed()) {
       return CheckDisk.Finding.DISPUTED;
     }
-    return witness.isHalfBehind() ? CheckDisk.Finding.BEHIND_WITH_HALF : CheckDisk.Finding.BEHIND;
+    return witness.isHalfBehind() || state == State.PASSED_BY_STAND_INS
+        ? CheckDisk.Finding.BEHIND_WITH_HALF
+        : CheckDisk.Finding.BEHIND;
   }
 
   private void ask(Broker peer) {
@@ -292,7 +300,7 @@ public final class StartupRollbackCheck {
       case BEHIND_WITH_HALF ->
           stop(
               evidence
-                  + " So is half of the cluster, and so nothing is set aside. Start this broker with its latest directory; or, to restore all brokers, stop them all first.");
+                  + " So is half of the cluster, or it is empty or away, and so nothing is set aside. Start this broker with its latest directory; or, to restore all brokers, stop them all first.");
     }
   }
 
@@ -308,10 +316,15 @@ public final class StartupRollbackCheck {
     } else {
       agreeing.add(peer);
     }
+    if (verdict.onRoster()) {
+      standIns.remove(peer);
+    } else {
+      standIns.put(peer, verdict.history().disk());
+    }
     if (answered.add(peer)) {
       loop.schedule(RECHECK_DELAY, () -> dueAgain.add(peer));
     }
-    if (disputing.contains(peer) || (peerIsBehind && !hasPassed())) {
+    if (disputing.contains(peer) || (peerIsBehind && state != State.PASSED)) {
       dueAgain.add(peer);
     } else {
       dueAgain.remove(peer);
@@ -333,15 +346,33 @@ public final class StartupRollbackCheck {
     long absent =
         rosterPeers.others().stream().filter(peer -> !answered.contains(peer.id())).count();
     if (witness.areMostBehind(absent)) {
-      stop(
-          "Most other brokers have been restored from a backup, and this data directory is later than that. If that was meant, start this broker with an empty one. If not, keep it, and start them with their latest directories.");
+      state = State.FAILED;
+      onMustStop.accept(LEFT_OUT);
+    } else if (state == State.PASSED_BY_STAND_INS) {
+      state = restsOnStandIns() ? state : State.PASSED;
     } else if (!witness.areMostBehind(0)
         && !isDisputed()
         && rosterPeers.isQuorumToStart(agreeing)
         && !awaitsWitnesses()) {
-      state = State.PASSED;
+      state = restsOnStandIns() ? State.PASSED_BY_STAND_INS : State.PASSED;
       listeners.forEach(Runnable::run);
     }
+  }
+
+  /**
+   * An empty disk agrees with anyone, and a restore empties the brokers that joined after the
+   * backup. So the absent may be copies, unless the disks that agree outnumber them.
+   */
+  private boolean restsOnStandIns() {
+    ClusterMap map = requireNonNull(mapStore.current());
+    standIns.values().removeIf(map::uses);
+    List<BrokerId> others =
+        map.serving().stream()
+            .map(Broker::id)
+            .filter(id -> !id.equals(identity.broker()) && !standIns.containsKey(id))
+            .toList();
+    long agreed = others.stream().filter(agreeing::contains).count();
+    return !standIns.isEmpty() && 1 + agreed <= others.size() - agreed;
   }
 
   /**

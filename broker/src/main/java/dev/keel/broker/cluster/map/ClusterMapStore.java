@@ -1,6 +1,7 @@
 package dev.keel.broker.cluster.map;
 
 import dev.keel.broker.identity.DiskIdentity;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
@@ -30,6 +31,12 @@ public final class ClusterMapStore {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterMapStore.class);
   private static final Duration SCRUB_PERIOD = Duration.ofSeconds(10);
 
+  /** Nothing tells these cases apart, and in the first its watermarks would condemn sound disks. */
+  private static final Failure FORGOTTEN =
+      Failure.refused(
+          ErrorCode.WRONG_CLUSTER,
+          "The cluster has no record of this data directory: it was restored from a backup that is older, its root was recovered just after this broker joined, or this broker left long ago. Start it with an empty directory.");
+
   private final DiskId self;
   private final Disk disk;
   private final Loop loop;
@@ -40,7 +47,7 @@ public final class ClusterMapStore {
   private Era promised;
   private boolean warnedOfRestore;
   private Runnable onPromise = () -> {};
-  private Consumer<Failure> onLostOrder = failure -> {};
+  private Consumer<Failure> onMustStop = failure -> {};
 
   // These belong to the disk's loop.
   private final List<Runnable> awaitingSave = new ArrayList<>();
@@ -121,9 +128,9 @@ public final class ClusterMapStore {
     onPromise = listener;
   }
 
-  /** Names who is told of a map that is not adopted because of {@link LostOrders}. */
-  public void onLostOrder(Consumer<Failure> listener) {
-    onLostOrder = listener;
+  /** Names who is told of a map that has no record of this disk, or shows {@link LostOrders}. */
+  public void onMustStop(Consumer<Failure> listener) {
+    onMustStop = listener;
   }
 
   public void onChange(Runnable listener) {
@@ -143,12 +150,16 @@ public final class ClusterMapStore {
       }
       return;
     }
+    if (newest != null && newest.hasRecordOf(self) && !map.hasRecordOf(self)) {
+      onMustStop.accept(FORGOTTEN);
+      return;
+    }
     Optional<VnodeId> diverged =
         newest != null && Era.of(map.epoch()).isAfter(Era.of(newest.epoch()))
             ? LostOrders.groupsIn(newest, map, self).findFirst()
             : Optional.empty();
     if (diverged.isPresent()) {
-      onLostOrder.accept(LostOrders.failure(diverged.get()));
+      onMustStop.accept(LostOrders.failure(diverged.get()));
     } else {
       newest = map;
       diskLoop.execute(() -> store(identity.with(map)));
@@ -163,8 +174,7 @@ public final class ClusterMapStore {
 
   /** A disk of the history that a restore has ended would bring its replicas and tokens along. */
   private boolean isLeftOutOf(ClusterMap map, ClusterMap held) {
-    return map.broker(self).isEmpty()
-        && held.roster().stream().anyMatch(broker -> map.hasNeverHad(broker.disk(), held.epoch()));
+    return map.broker(self).isEmpty() && map.lacksAJoinOf(held);
   }
 
   private void afterSave(Runnable then) {

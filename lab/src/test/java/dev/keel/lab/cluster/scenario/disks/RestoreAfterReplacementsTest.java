@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -103,7 +102,6 @@ class RestoreAfterReplacementsTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 194, with = "why the missed broker stopped")
   void oneThatMeetsOnlyEmptiedPeersStopsToo() {
     List<SimBroker> moved = moveToNewMachinesAndStop();
     moved.subList(1, 3).forEach(broker -> broker.machine().wipe());
@@ -116,7 +114,6 @@ class RestoreAfterReplacementsTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 194, with = "why the missed broker stopped")
   void aLaterBrokerStopsThoughTheRestoredHaveRecoveredTheirRoot() {
     three.subList(0, 2).forEach(this::replaceDisk);
     SimBroker missed = addBroker();
@@ -137,7 +134,6 @@ class RestoreAfterReplacementsTest {
   /** The three emptied ones make a majority of seven with it, and hand its map to the copies. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedToFail(bug = 194, with = "copies set aside", cases = 2)
   void theCopiesSurviveThoughTheLaterBrokersStartFirst(boolean oneIsMissed) {
     List<SimBroker> later = List.of(addBroker(), addBroker(), addBroker(), addBroker());
     cluster.brokers().forEach(broker -> broker.machine().kill());
@@ -150,6 +146,48 @@ class RestoreAfterReplacementsTest {
 
     assertThat(three).as("copies set aside").noneMatch(broker -> broker.timesQuarantined() > 0);
     assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsExactly("a1");
+  }
+
+  /** The copies ask it, since it is on their roster. */
+  @Test
+  void soTheyDoThoughOneOfThemWasNotPutBack() {
+    List<SimBroker> later = List.of(addBroker(), addBroker(), addBroker());
+    SimBroker missed = three.getFirst();
+    three.forEach(SimBroker::allowToStop);
+    cluster.brokers().forEach(broker -> broker.machine().kill());
+    later.forEach(broker -> broker.machine().wipe());
+    three.subList(1, 3).forEach(backup::putBack);
+
+    missed.start();
+    later.forEach(SimBroker::start);
+    cluster.runFor(ofSeconds(15));
+    for (SimBroker copy : three.subList(1, 3)) {
+      copy.start();
+      cluster.runFor(ofSeconds(10));
+    }
+
+    assertThat(three).as("copies set aside").noneMatch(broker -> broker.timesQuarantined() > 0);
+    assertThat(three.get(1).whyStopped().orElseThrow()).contains("stop them all first");
+    cluster.brokers().forEach(broker -> broker.machine().kill());
+    backup.putBack(missed);
+    three.forEach(SimBroker::start);
+    cluster.runFor(ofSeconds(10));
+    assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsExactly("a1");
+  }
+
+  /** They would bring its tokens along, and ignore the restored cluster's maps. */
+  @Test
+  void emptiedBrokersThatTookAMissedOnesMapStopWithIt() {
+    List<SimBroker> later = List.of(addBroker(), addBroker(), addBroker(), addBroker());
+    cluster.brokers().forEach(broker -> broker.machine().kill());
+    later.subList(1, 4).forEach(broker -> broker.machine().wipe());
+    later.forEach(SimBroker::start);
+    cluster.runFor(ofSeconds(15));
+
+    restore();
+
+    later.forEach(this::assertThatTheRestoredServeWithout);
+    assertThat(later).allMatch(broker -> broker.whyStopped().isPresent());
   }
 
   private List<SimBroker> moveToNewMachinesAndStop() {
