@@ -79,6 +79,7 @@ public final class BrokerNode {
   private volatile @Nullable ClusterView view;
   private volatile boolean onRoster;
   private volatile boolean inMinority;
+  private volatile boolean mayHaveForgottenRevocations;
   private volatile boolean stopping;
   private volatile BooleanSupplier isolated = () -> false;
 
@@ -137,6 +138,8 @@ public final class BrokerNode {
                       proof,
                       wrong -> supervisor.stop(wrong.message()),
                       this::quarantine);
+              membership.onChange(
+                  next -> mayHaveForgottenRevocations = membership.mayHaveForgottenRevocations());
               membership.onChange(this::publishViewToDataPlane);
               membership.onChange(healthMonitor::update);
               isolated = membership.isolationDetector()::isIsolated;
@@ -305,6 +308,8 @@ public final class BrokerNode {
   private @Nullable Failure whyTokensAreInDoubt(MajorityProof proof) {
     if (inMinority) {
       return Authenticator.IN_MINORITY;
+    } else if (mayHaveForgottenRevocations) {
+      return Authenticator.TOO_FEW_DISKS;
     }
     return view == null || proof.hasExpired(dataLoop.nanoTime())
         ? Authenticator.OUT_OF_TOUCH

@@ -260,6 +260,11 @@ public final class Membership {
     onMustStop.accept(reason);
   }
 
+  /** Whether every broker that has heard of some revocation may be away, or have lost its disk. */
+  public boolean mayHaveForgottenRevocations() {
+    return accessList.isEnforced() && rosterPeers.isQuorumOnlyWithNewDisks();
+  }
+
   public IsolationDetector isolationDetector() {
     return isolationDetector;
   }

@@ -7,10 +7,12 @@ import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.MemberState;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +94,24 @@ public final class RosterPeers {
     return map != null && (isQuorumOf(map.serving(), map, others) || isQuorum(others));
   }
 
+  /**
+   * Whether some broker has come back with a new disk, and those that have kept theirs are no
+   * quorum. Then nobody here need remember what an earlier quorum was told.
+   */
+  public boolean isQuorumOnlyWithNewDisks() {
+    ClusterMap map = saved.current();
+    if (map == null || roster().stream().allMatch(entry -> diskOf(entry).equals(entry.disk()))) {
+      return false;
+    }
+    Set<BrokerId> kept =
+        roster().stream()
+            .filter(
+                entry -> diskOf(entry).equals(entry.disk()) && (isSelf(entry) || isAlive(entry)))
+            .map(Broker::id)
+            .collect(Collectors.toSet());
+    return !isQuorumOf(map.roster(), map, entry -> kept.contains(entry.id()));
+  }
+
   /** {@link #isQuorum} as it is now, for other loops too. There must be a cluster. */
   Quorum quorum() {
     return quorum.get();
@@ -123,27 +143,30 @@ public final class RosterPeers {
                 && (2 * reached.size() > roster.size() || isQuorumOf(roster, map, reached)));
   }
 
-  /** The root's replicas break a tie, and the first of those breaks theirs. */
   private boolean isQuorumOf(List<Broker> brokers, ClusterMap map, Set<BrokerId> others) {
-    long lead = leadAmong(brokers, others);
+    return isQuorumOf(brokers, map, entry -> isSelf(entry) || others.contains(entry.id()));
+  }
+
+  /** The root's replicas break a tie, and the first of those breaks theirs. */
+  private static boolean isQuorumOf(
+      List<Broker> brokers, ClusterMap map, Predicate<Broker> isPresent) {
+    long lead = leadAmong(brokers, isPresent);
     if (lead != 0) {
       return lead > 0;
     }
     List<Broker> root =
         map.root().disks().stream().flatMap(disk -> map.broker(disk).stream()).toList();
-    lead = leadAmong(root, others);
-    return lead != 0
-        ? lead > 0
-        : isAmong((root.isEmpty() ? map.roster() : root).getFirst(), others);
+    lead = leadAmong(root, isPresent);
+    return lead != 0 ? lead > 0 : isPresent.test((root.isEmpty() ? map.roster() : root).getFirst());
   }
 
   /** By how many the present outnumber the absent. */
-  private long leadAmong(List<Broker> brokers, Set<BrokerId> others) {
-    return 2 * brokers.stream().filter(entry -> isAmong(entry, others)).count() - brokers.size();
+  private static long leadAmong(List<Broker> brokers, Predicate<Broker> isPresent) {
+    return 2 * brokers.stream().filter(isPresent).count() - brokers.size();
   }
 
-  private boolean isAmong(Broker entry, Set<BrokerId> others) {
-    return isSelf(entry) || others.contains(entry.id());
+  private DiskId diskOf(Broker entry) {
+    return (isSelf(entry) ? members.self().broker() : whereabouts(entry)).disk();
   }
 
   private Set<BrokerId> aliveNames() {

@@ -41,6 +41,11 @@ public final class Authenticator {
           ErrorCode.MINORITY,
           "The broker can reach fewer than half of the cluster's brokers, and so may have missed a revocation: try the others, or use the bootstrap token.");
 
+  public static final Failure TOO_FEW_DISKS =
+      Failure.refused(
+          ErrorCode.UNAVAILABLE,
+          "Too many brokers are down or have lost their disks, so a revocation may have been forgotten: start the others, or use the bootstrap token.");
+
   public static final Failure OUT_OF_TOUCH =
       Failure.refused(
           ErrorCode.UNAVAILABLE,
