@@ -151,7 +151,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [145](bugs/145-history-outside-every-budget.md) | A vnode's sealed segments could exhaust its replicas' heaps, and again at each start | fixed |
 | [146](bugs/146-copy-from-before-the-map.md) | A disk that was restored to before its first cluster map was never set aside, and nothing was rebuilt | fixed |
 | [147](bugs/147-python-member-on-a-slowed-link.md) | A Python member whose link turned slow was expelled at every large batch | fixed |
-| [148](bugs/148-frozen-through-a-revival.md) | Replicas that were frozen through a revival acknowledged records that were lost | **open** |
+| [148](bugs/148-frozen-through-a-revival.md) | Replicas that were frozen through a revival acknowledged records that were lost | fixed |
 | [149](bugs/149-two-clocks-ahead.md) | Two clocks of three that are ahead together delete young records | fixed |
 | [150](bugs/150-expiry-with-no-copy-left.md) | Keys that had no record in a deleted segment were called expired, if all its copies were gone | fixed |
 | [151](bugs/151-unheard-restore.md) | A named producer that meets no broker that it knew vouches for records that a restore took back | fixed |
@@ -190,14 +190,14 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [184](bugs/184-drift-while-quiet.md) | After a quiet spell a writer stamped records by clocks that had drifted | fixed |
 | [185](bugs/185-other-records-under-used-numbers.md) | The Kafka listener acknowledged and dropped new records that came under used numbers | fixed |
 | [186](bugs/186-remade-between-fetches.md) | A gRPC member's cursor was called invalid when one of its topics was made again | fixed |
-| [187](bugs/187-uneven-leaderships.md) | With hundreds of brokers, leaderships can differ by two | **open** |
+| [187](bugs/187-uneven-leaderships.md) | With hundreds of brokers, leaderships could differ by two | fixed |
 | [188](bugs/188-readers-exhaust-the-heap.md) | A few dozen slow readers of a wide topic exhausted a broker's heap | fixed |
 | [189](bugs/189-documented-install.md) | A broker that was installed as the guide says did not start | fixed |
 | [190](bugs/190-planning-outlasts-an-election.md) | In a large cluster, one round of the root's planning outlasts an election's timeout | fixed |
 | [191](bugs/191-retry-storm-during-a-cut.md) | While a minority leads a vnode, its clients retry in a storm | fixed |
 | [193](bugs/193-unacknowledged-at-an-old-leader.md) | Batches that Kafka's Java producer had in flight at an old leader were stored again under new numbers | fixed |
-| [194](bugs/194-missed-broker-after-replacements.md) | A broker that was missed in a restore took the restored cluster down, if disks had been replaced since the backup | **open** |
-| [195](bugs/195-tokens-from-before-a-restore.md) | A broker that was missed in a restore spread tokens that could not be listed or revoked | **open** |
+| [194](bugs/194-missed-broker-after-replacements.md) | A broker that was missed in a restore took the restored cluster down, if disks had been replaced since the backup | fixed |
+| [195](bugs/195-tokens-from-before-a-restore.md) | A broker that was missed in a restore spread tokens and revocations that had been taken back | fixed |
 | [196](bugs/196-size-retention-deletes-the-newest.md) | Retention by size deleted some of the newest records of a topic with several ranges | fixed |
 | [197](bugs/197-recovery-overlooks-quiet-topics.md) | A vnode's recovery lost whole topics that had intact copies | fixed |
 | [198](bugs/198-lone-copy-taken-for-a-tail.md) | A vnode's recovery took a whole sealed segment for an orphaned tail | fixed |
@@ -215,7 +215,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [210](bugs/210-python-callback-exits.md) | A Python callback that called `sys.exit` made `flush` and `close` hang | fixed |
 | [211](bugs/211-poll-interval-adds-the-wait.md) | In Python and Node, a hung member kept its keys for its last poll's whole wait too | fixed |
 | [212](bugs/212-guessed-lag-called-exact.md) | A lag that was a guess was not marked as estimated | fixed |
-| [213](bugs/213-every-disk-very-slow.md) | While every disk takes about half a second for an fsync, the vnodes keep no leader | **open** |
+| [213](bugs/213-every-disk-very-slow.md) | A vnode that needed a disk with fsyncs of half a second kept no leader | fixed |
 | [214](bugs/214-session-ran-from-before-the-answer.md) | After a fetch that had waited, a member's session was up to half a second short | fixed |
 | [215](bugs/215-paused-streams-starve.md) | A few slow groups on a gateway kept other groups from some of their keys | fixed |
 | [216](bugs/216-more-unprintable-exceptions.md) | Two more kinds of unprintable exception stopped the Java client | fixed |
@@ -233,15 +233,22 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [228](bugs/228-plain-throwables.md) | A handler that threw a plain `Throwable` hung its key | fixed |
 | [229](bugs/229-retention-taken-back.md) | After a late rollback that took back retention, the witness refuses a topic's new segments | **open** |
 | [230](bugs/230-map-taken-back.md) | The witness of a late rollback brings back a cluster map that the root has lost | **open** |
-| [231](bugs/231-given-up-batch-stored-twice.md) | A batch that is taken for given up can be stored twice | **open** |
-| [232](bugs/232-cut-soon-after-a-heal.md) | A broker that is cut off within seconds of a heal stalls produces for over 2 s | **open** |
+| [231](bugs/231-given-up-batch-stored-twice.md) | A batch that is taken for given up could be stored twice | fixed |
+| [232](bugs/232-cut-soon-after-a-heal.md) | A broker that was cut off within seconds of a heal stalled produces for over 2 s | fixed |
 | [234](bugs/234-revocation-beside-a-starting-peer.md) | A revoked token was accepted while the only peer that knew was still starting | fixed |
-| [235](bugs/235-late-requests-restart-a-name.md) | Two late requests stop an idle KafkaJS producer for good | **open** |
-| [236](bugs/236-skip-undone-by-retention.md) | Retention of records that a group has read undoes its skip | **open** |
+| [235](bugs/235-late-requests-restart-a-name.md) | Two late requests stopped an idle KafkaJS producer for good | fixed |
+| [236](bugs/236-skip-undone-by-retention.md) | Retention of records that a group has read undoes its skip | fixed |
 | [237](bugs/237-term-falls-after-a-crash-loop.md) | After a crash loop, a recovery can make a group's term fall | **open** |
 | [238](bugs/238-parent-keeps-the-childs-topics.md) | After a split is taken back, the parent vnode's retention deletes the child's records | **open** |
 | [239](bugs/239-reserve-used-up.md) | Full brokers can use up their own reserves, and then delete no topic | **open** |
 | [242](bugs/242-named-batch-length.md) | A named batch with a wrong length stopped the broker without an explanation | fixed |
+| [243](bugs/243-kafkajs-after-a-restore.md) | After a restore of all brokers, an idempotent KafkaJS producer never sent again | fixed |
+| [244](bugs/244-broker-with-another-token.md) | A broker with another bootstrap token, or none, joined and led vnodes | fixed |
+| [246](bugs/246-second-recovery-below-cursors.md) | A vnode's second recovery could go on below live cursors | fixed |
+| [251](bugs/251-skips-outside-every-budget.md) | Groups' skips were outside every budget | fixed |
+| [252](bugs/252-forged-ends-stall-the-control-loop.md) | A cursor with many forged ends kept a topic's leader busy | fixed |
+| [253](bugs/253-partial-skip-called-refused.md) | A group's skip that held in some topics was called refused | fixed |
+| [254](bugs/254-revocation-beside-an-empty-disk.md) | A revoked token worked again where an emptied broker made the majority | fixed |
 
 ## Before the numbered list
 
