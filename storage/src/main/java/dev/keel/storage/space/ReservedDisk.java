@@ -32,6 +32,7 @@ public final class ReservedDisk implements Disk {
   private final long halfHeadroomBytes;
   private final AtomicLong writtenBytes = new AtomicLong();
   private final AtomicBoolean replenishing = new AtomicBoolean();
+  private final AtomicBoolean hasDeleted = new AtomicBoolean();
   private volatile MetadataHeadroom metadata = new MetadataHeadroom();
   private volatile @Nullable SortingReserve sorting;
 
@@ -105,6 +106,7 @@ public final class ReservedDisk implements Disk {
   @Override
   public void delete(String name) {
     disk.delete(name);
+    hasDeleted.set(true);
     replenishSoon();
   }
 
@@ -120,8 +122,16 @@ public final class ReservedDisk implements Disk {
     if (recovered != null && disk.freeBytes() < halfHeadroomBytes) {
       reserve.shrinkTo(targetBytes(halfHeadroomBytes));
       recovered.forgetPeak();
+      flushDeletions();
     }
     replenishSoon();
+  }
+
+  /** A power cut must not bring back files whose space has since gone to other uses. */
+  private void flushDeletions() {
+    if (hasDeleted.getAndSet(false)) {
+      disk.flushDirectory();
+    }
   }
 
   private void replenishSoon() {

@@ -1,0 +1,14 @@
+# 259. After a power cut, deleted files came back onto a full disk, and the broker could not start
+
+**Showed:** in `simulate`, seed 7066400, with the fix of [239](239-reserve-used-up.md). Two brokers of three gave up their whole reserves at the start, and still had no space for their identity files.
+
+**Found by:** the simulator, while 239 was fixed.
+
+**Cause:** a deletion was durable only with the next flush of the directory, which an idle broker never makes. Something else had taken the space of nine journal files, and the power cut brought them back.
+It was seen only in the simulator. A file system that reuses no block before its freeing is durable cannot do this.
+
+**Fix:** while the device is nearly full, `ReservedDisk` flushes the directory within a second of a deletion. A power cut within that second can still do it.
+
+**Test:** `DeletedFilesTest`.
+
+**Cost:** at most one fsync a second, on a nearly full device.
