@@ -366,10 +366,15 @@ final class SegmentWriter implements SegmentTail {
       rollRequested = true;
       context
           .router()
-          .call(
-              new Roll(topic, segment.id(), true),
-              REQUEST_TIMEOUT,
-              result -> rollRequested = false);
+          .call(new Roll(topic, segment.id(), true), REQUEST_TIMEOUT, this::onRollAnswered);
+    }
+  }
+
+  /** There may be no further produce to ask again, as on a full disk. */
+  private void onRollAnswered(Result<Done> result) {
+    rollRequested = false;
+    if (!stopping && result instanceof Result.Failed<Done>(var failure) && failure.isTransient()) {
+      rollIfDue();
     }
   }
 

@@ -5,12 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.client.Start;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.Incompressible;
+import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.wire.DataRequest;
+import dev.keel.protocol.wire.Frame;
 import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +80,35 @@ class SizeRetentionTest {
   }
 
   @Test
+  void theRollForAShorterRetentionIsAskedForAgainIfTheVnodeWasAway() {
+    var large = new SimCluster(1, 9, StorageSettings.DEFAULT);
+    String topic = topicAwayFromItsVnode(large);
+    String padding = Incompressible.text(RECORD_BYTES);
+    IntStream.range(0, KEPT).forEach(i -> large.publish(topic, "a" + i + padding));
+    List<SimBroker> vnode = vnodeOf(large, topic).stream().map(large::withDisk).toList();
+    var asked = new AtomicBoolean();
+    large
+        .world()
+        .tap(
+            sent -> {
+              if (Frame.CODEC.decode(sent.frame()) instanceof Frame.Call call
+                  && call.request() instanceof DataRequest.Open) {
+                sent.onArrival(() -> asked.set(true));
+              }
+            });
+
+    var unused =
+        large.admin().alterTopic(topic, old -> old.withRetention(TopicSettings.UNLIMITED, 10_000));
+    large.runUntil(asked::get);
+    vnode.forEach(broker -> broker.machine().kill());
+    large.runFor(Duration.ofSeconds(7));
+    vnode.forEach(SimBroker::start);
+    large.runFor(Duration.ofSeconds(10));
+
+    assertThat(large.describe(topic).sealedSegments()).isOne();
+  }
+
+  @Test
   @ExpectedToFail(bug = 209, with = "records kept")
   void aShorterRetentionFreesPartOfATopicThatIsOneSegment() {
     cluster.createTopic(TOPIC);
@@ -88,5 +124,20 @@ class SizeRetentionTest {
     assertThat(cluster.readValues(TOPIC, Start.EARLIEST).size())
         .as("records kept")
         .isLessThan(KEPT);
+  }
+
+  /** Its segment's writer can go on while every replica of its vnode is down. */
+  private static String topicAwayFromItsVnode(SimCluster cluster) {
+    for (int i = 0; ; i++) {
+      var replicas = cluster.createTopic(TOPIC + i).ranges().getFirst().placement().replicas();
+      if (Collections.disjoint(replicas, vnodeOf(cluster, TOPIC + i))) {
+        return TOPIC + i;
+      }
+    }
+  }
+
+  private static List<DiskId> vnodeOf(SimCluster cluster, String topic) {
+    ClusterMap map = cluster.brokers().getFirst().savedMap();
+    return map.replicasOf(map.ring().ownerOf(topic));
   }
 }
