@@ -37,7 +37,7 @@ A log that is half as long as its snapshot is rewritten as a snapshot.
 
 Keeping twice the Raft logs was the first try. With `FullClusterCheck` after every run, 5 of seeds 1 to 60 still stuck. The four that were looked at
 had one vnode, whose snapshot was over half as large again as the log that made it. So the largest Raft log counts twice more.
-Snapshots in files of their own would need less room, and were not built.
+Snapshots in files of their own would need less room, and were not built. All this holds only while [a snapshot is not much larger than its log](bugs/239-reserve-used-up.md).
 
 ## Wrong guesses
 

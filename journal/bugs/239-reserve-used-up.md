@@ -1,14 +1,20 @@
-# 239. Full brokers can use up their own reserves, and then delete no topic
+# 239. Full brokers could use up their own reserves, and then delete no topic
 
-**Showed:** in `simulate`, seed 6000150 at 69bdf459, the one failure in 2,000. Every disk of four was full, all restarted, and 1,500 topics failed over. Two brokers then flushed nothing more, several vnodes had no leader, and a deletion failed for 90 s, to the run's end.
-Seeds 6100200 and 6100850 at e1d4b1fd, two in 1,500, also stalled once every disk was full. Their reserves were not looked at.
+**Showed:** in `simulate`, seed 6000150 at 69bdf459, and 6100200 and 6100850 at e1d4b1fd. Every disk was full, all restarted, and 1,500 topics failed over. Two or three brokers then flushed nothing more, and no topic could be deleted.
+It was far less rare than that. With those seeds' storage settings, 20 of 24 scripted runs left some broker so, and only one of them failed the deletion.
 
 **Found by:** the simulator.
 
-**Cause:** known in part. Those two had no free byte, and 52 and 86 kB of reserve, where the others had 2 and 3 MB. What took it was not traced. One suspect is the fix of [183](183-elections-after-full-disks.md), whose larger releases any file may then use.
+**Cause:** the rewrite of the Raft logs, which should free space, needed more than the reserve had. The journal then waited for ever with that group half written. The fix of [183](183-elections-after-full-disks.md) had no part in it.
 
-**Open:** without that fix's larger requests, two of the three seeds passed and one still stalled. That proves little, since any change gives a seed another run, and the fix was kept. Nothing else has been tried. The run's headroom was 4 MiB, far below a real broker's.
+1. The reserve is twice the Raft logs, and a log that is rewritten often becomes a snapshot. But each item of a snapshot repeated its topic's name, so with long names it was over three times as large as its log: 58 kB became 194.
+2. A snapshot's chunks were rewritten before their log. If the log then became a new snapshot, one journal group held both the old snapshot and the new.
 
-**Test:** `ExhaustedReserveTest` replays the seed, and is expected to fail. It needs a scripted scenario in its place. `FullClusterStallTest` is its control.
+**Fix:** a topic's name is in a snapshot once, and a group's log is rewritten before its chunks. With the first alone, one of the 24 runs still exhausted a reserve. With both none did, nor did 12 with 6,000 topics.
+The three seeds pass at their own commits, also when the fix is switched on only as the disks fill, so that the run is the same until then. One fresh seed found [259](259-deleted-files-come-back-on-a-full-disk.md).
 
-**Cost:** none.
+The reserve is still an estimate. Metadata that grows by more than about half after something else has filled the device can exhaust it, and the broker then waits for space.
+
+**Test:** `ExhaustedReserveTest`, now a scenario, demands that every broker can be emptied. `RaftLogIndexTest` has the order.
+
+**Cost:** the snapshot's format changed, and the journal's version with it, so older data is refused.

@@ -4,14 +4,15 @@ import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.storage.journal.JournalFileStart;
 import dev.keel.storage.journal.RaftLogKey;
 import dev.keel.storage.journal.RaftLogWrite;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /** Tracks the size of each Raft log, and the journal file in which it begins. */
 final class RaftLogIndex {
@@ -74,18 +75,25 @@ final class RaftLogIndex {
     return Optional.ofNullable(logs.firstEntry()).map(oldest -> oldest.getValue().start);
   }
 
-  /** The oldest of the Raft logs that begin below a file, until they make up {@code stepBytes}. */
+  /**
+   * The oldest of the Raft logs that begin below a file, until they make up {@code stepBytes}. A
+   * group's log comes before its chunks: it may be rewritten as a snapshot, which replaces them,
+   * and a full disk has no space for both.
+   */
   List<RaftLogKey> nextToRewrite(long belowFile, long stepBytes) {
-    List<RaftLogKey> next = new ArrayList<>();
+    Set<RaftLogKey> next = new LinkedHashSet<>();
     long chosenBytes = 0;
     for (Map.Entry<RaftLogKey, LogExtent> entry : logs.entrySet()) {
-      LogExtent log = entry.getValue();
-      if (log.start.number() >= belowFile || chosenBytes >= stepBytes) {
+      if (entry.getValue().start.number() >= belowFile || chosenBytes >= stepBytes) {
         break;
       }
-      next.add(entry.getKey());
-      chosenBytes += log.bytes;
+      for (RaftLogKey key : List.of(RaftLogKey.logOf(entry.getKey().group()), entry.getKey())) {
+        LogExtent log = logs.get(key);
+        if (log != null && log.start.number() < belowFile && next.add(key)) {
+          chosenBytes += log.bytes;
+        }
+      }
     }
-    return next;
+    return List.copyOf(next);
   }
 }

@@ -17,7 +17,6 @@ import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
-import dev.keel.protocol.topic.TopicName;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -47,7 +46,7 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
 
     /** Stands for the next of the pages of sealed segments, which are chunks of their own. */
     @Tag(9)
-    record NextPage(TopicName topic) implements Item {}
+    record NextPage() implements Item {}
 
     @Tag(43)
     record Recovering() implements Item {}
@@ -183,8 +182,8 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
     }
     topics.save(
         item -> {
-          if (item instanceof TopicSnapshotItem.SealedPage(TopicName topic, Bytes page)) {
-            items.add(new Item.NextPage(topic));
+          if (item instanceof TopicSnapshotItem.SealedPage(Bytes page)) {
+            items.add(new Item.NextPage());
             pages.add(page);
           } else {
             items.add(new Item.OfTopics(item));
@@ -215,8 +214,7 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
     for (Item saved : CODEC.decode(Bytes.wrap(whole.array())).items()) {
       switch (saved) {
         case Item.OfTopics(var item) -> topics.restore(item);
-        case Item.NextPage(var topic) ->
-            topics.restore(new TopicSnapshotItem.SealedPage(topic, pages.next()));
+        case Item.NextPage next -> topics.restore(new TopicSnapshotItem.SealedPage(pages.next()));
         case Item.Recovering mark -> recovering = true;
         case Item.OfGroups(var item) -> groups.restore(item);
         case Item.OfArc(long end, int version, SplitHandover pending, int chunks) ->

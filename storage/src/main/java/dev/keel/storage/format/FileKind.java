@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
  * version and one value.
  */
 public enum FileKind {
-  JOURNAL("journal", 0x4b4a4e4c, 7),
+  JOURNAL("journal", 0x4b4a4e4c, 8),
   SORTED("sorted", 0x4b535254, 5),
   CHECKPOINT("checkpoint", 0x4b43504b, 8),
   CATALOG("catalog", 0x4b434154, 3);

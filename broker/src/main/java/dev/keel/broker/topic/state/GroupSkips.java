@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.keys.StepFunction;
-import dev.keel.protocol.topic.TopicName;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -79,10 +78,10 @@ final class GroupSkips {
     bytes = 0;
   }
 
-  void save(TopicName topic, Consumer<TopicSnapshotItem> out) {
-    floors.forEach((group, at) -> out.accept(new TopicSnapshotItem.GroupSkip(topic, group, at)));
+  void save(Consumer<TopicSnapshotItem> out) {
+    floors.forEach((group, at) -> out.accept(new TopicSnapshotItem.GroupSkip(group, at)));
     if (withoutGaps != null) {
-      out.accept(new TopicSnapshotItem.FloorWithoutGaps(topic, withoutGaps));
+      out.accept(new TopicSnapshotItem.FloorWithoutGaps(withoutGaps));
     }
   }
 

@@ -8,7 +8,6 @@ import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
-import dev.keel.protocol.topic.TopicName;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -252,10 +251,10 @@ public final class SealedSegmentIndex {
     oldest = null;
   }
 
-  void save(TopicName name, Consumer<TopicSnapshotItem> out) {
-    pages.forEach(page -> out.accept(new TopicSnapshotItem.SealedPage(name, page.encoded())));
+  void save(Consumer<TopicSnapshotItem> out) {
+    pages.forEach(page -> out.accept(new TopicSnapshotItem.SealedPage(page.encoded())));
     if (recent.size() > 0) {
-      out.accept(new TopicSnapshotItem.RecentlySealed(name, recent.encoded()));
+      out.accept(new TopicSnapshotItem.RecentlySealed(recent.encoded()));
     }
   }
 

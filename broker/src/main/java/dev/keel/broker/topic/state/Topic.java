@@ -458,22 +458,22 @@ public final class Topic {
             List.copyOf(boundaries),
             splits,
             List.copyOf(sharedFloors)));
-    ranges.values().forEach(range -> out.accept(new TopicSnapshotItem.Active(name, range)));
-    out.accept(new TopicSnapshotItem.Producers(name, producers.save()));
+    ranges.values().forEach(range -> out.accept(new TopicSnapshotItem.Active(range)));
+    out.accept(new TopicSnapshotItem.Producers(producers.save()));
     if (owner != null) {
-      out.accept(new TopicSnapshotItem.Owned(name, owner));
+      out.accept(new TopicSnapshotItem.Owned(owner));
     }
-    sealedSegments.save(name, out);
-    gaps.all().forEach(gap -> out.accept(new TopicSnapshotItem.Lost(name, gap)));
-    gaps.possible().forEach(gap -> out.accept(new TopicSnapshotItem.PossiblyLost(name, gap)));
-    gaps.skips().save(name, out);
+    sealedSegments.save(out);
+    gaps.all().forEach(gap -> out.accept(new TopicSnapshotItem.Lost(gap)));
+    gaps.possible().forEach(gap -> out.accept(new TopicSnapshotItem.PossiblyLost(gap)));
+    gaps.skips().save(out);
     if (!floor.isExact()) {
-      out.accept(new TopicSnapshotItem.InexactFloor(name, floor));
+      out.accept(new TopicSnapshotItem.InexactFloor(floor));
     }
-    skipped.forEach(skip -> out.accept(new TopicSnapshotItem.Skipped(name, skip)));
-    skippedNumbers.forEach(skip -> out.accept(new TopicSnapshotItem.Unnumbered(name, skip)));
+    skipped.forEach(skip -> out.accept(new TopicSnapshotItem.Skipped(skip)));
+    skippedNumbers.forEach(skip -> out.accept(new TopicSnapshotItem.Unnumbered(skip)));
     if (mustBeDeleted) {
-      out.accept(new TopicSnapshotItem.MustBeDeleted(name));
+      out.accept(new TopicSnapshotItem.MustBeDeleted());
     }
   }
 }

@@ -14,7 +14,10 @@ import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest;
 import java.util.List;
 
-/** One item in a snapshot of a vnode's topics. Ranges and segments follow their topic's header. */
+/**
+ * One item in a snapshot of a vnode's topics. A topic's items follow its header, and do not repeat
+ * its name: a full disk has space only for snapshots that are not much larger than their Raft logs.
+ */
 public sealed interface TopicSnapshotItem {
   @Tag(1)
   record Counters(long layoutVersion, long deletions, long floor) implements TopicSnapshotItem {}
@@ -37,57 +40,55 @@ public sealed interface TopicSnapshotItem {
       implements TopicSnapshotItem {}
 
   @Tag(3)
-  record Active(TopicName topic, ActiveRange range) implements TopicSnapshotItem {}
+  record Active(ActiveRange range) implements TopicSnapshotItem {}
 
   @Tag(21)
   record ProducersOfDeleted(TopicName topic, ProducerTable.Saved table)
       implements TopicSnapshotItem {}
 
   @Tag(20)
-  record Producers(TopicName topic, ProducerTable.Saved table) implements TopicSnapshotItem {}
+  record Producers(ProducerTable.Saved table) implements TopicSnapshotItem {}
 
   @Tag(5)
   record Tail(PossibleTail tail) implements TopicSnapshotItem {}
 
   @Tag(9)
-  record Lost(TopicName topic, Gap gap) implements TopicSnapshotItem {}
+  record Lost(Gap gap) implements TopicSnapshotItem {}
 
   @Tag(171)
-  record PossiblyLost(TopicName topic, PossibleGap gap) implements TopicSnapshotItem {}
+  record PossiblyLost(PossibleGap gap) implements TopicSnapshotItem {}
 
   /** It follows the topic's gaps, since adding one ends every skip. */
   @Tag(218)
-  record GroupSkip(TopicName topic, GroupName group, StepFunction floor)
-      implements TopicSnapshotItem {}
+  record GroupSkip(GroupName group, StepFunction floor) implements TopicSnapshotItem {}
 
   @Tag(236)
-  record FloorWithoutGaps(TopicName topic, Floor floor) implements TopicSnapshotItem {}
+  record FloorWithoutGaps(Floor floor) implements TopicSnapshotItem {}
 
   @Tag(150)
-  record InexactFloor(TopicName topic, Floor floor) implements TopicSnapshotItem {}
+  record InexactFloor(Floor floor) implements TopicSnapshotItem {}
 
   @Tag(30)
-  record Skipped(TopicName topic, SkippedPositions.Skip skip) implements TopicSnapshotItem {}
+  record Skipped(SkippedPositions.Skip skip) implements TopicSnapshotItem {}
 
   @Tag(180)
-  record Unnumbered(TopicName topic, SkippedSegmentNumbers.Skip skip)
-      implements TopicSnapshotItem {}
+  record Unnumbered(SkippedSegmentNumbers.Skip skip) implements TopicSnapshotItem {}
 
   @Tag(10)
-  record MustBeDeleted(TopicName topic) implements TopicSnapshotItem {}
+  record MustBeDeleted() implements TopicSnapshotItem {}
 
   /** The owner of the access token that made the topic. */
   @Tag(35)
-  record Owned(TopicName topic, String owner) implements TopicSnapshotItem {}
+  record Owned(String owner) implements TopicSnapshotItem {}
 
   @Tag(6)
   record PendingTask(DiskId replica, DataRequest.ReplicaTask task) implements TopicSnapshotItem {}
 
   /** A {@link SegmentPage}. Its bytes are the same object in every snapshot, until it is edited. */
   @Tag(7)
-  record SealedPage(TopicName topic, Bytes page) implements TopicSnapshotItem {}
+  record SealedPage(Bytes page) implements TopicSnapshotItem {}
 
   /** The sealed segments that follow the topic's last page, packed likewise. */
   @Tag(8)
-  record RecentlySealed(TopicName topic, Bytes page) implements TopicSnapshotItem {}
+  record RecentlySealed(Bytes page) implements TopicSnapshotItem {}
 }

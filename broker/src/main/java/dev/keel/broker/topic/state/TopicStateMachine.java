@@ -28,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -52,7 +53,7 @@ public final class TopicStateMachine {
           "The topic's vnode has as many ranges as it can keep: delete topics, or split the vnode.");
 
   private final MetadataSettings packing;
-  private final Map<TopicName, Topic> byName = new LinkedHashMap<>();
+  private final SequencedMap<TopicName, Topic> byName = new LinkedHashMap<>();
   private final Map<TopicId, Topic> byId = new HashMap<>();
   private final ReplicaTaskQueues replicaTasks = new ReplicaTaskQueues();
   private final PossibleTails tails = new PossibleTails();
@@ -565,37 +566,33 @@ public final class TopicStateMachine {
       }
       case TopicSnapshotItem.Clock(var saved) -> clock = saved;
       case TopicSnapshotItem.TopicHeader topicHeader -> add(new Topic(topicHeader, packing));
-      case TopicSnapshotItem.Active active ->
-          requireNonNull(byName.get(active.topic())).put(active.range());
-      case TopicSnapshotItem.Producers(TopicName topic, ProducerTable.Saved table) ->
-          requireNonNull(byName.get(topic)).producers().restore(table);
+      case TopicSnapshotItem.Active active -> lastRestored().put(active.range());
+      case TopicSnapshotItem.Producers(ProducerTable.Saved table) ->
+          lastRestored().producers().restore(table);
       case TopicSnapshotItem.ProducersOfDeleted(var topic, var table) ->
           producers.keep(topic, table);
-      case TopicSnapshotItem.SealedPage(TopicName topic, Bytes page) ->
-          requireNonNull(byName.get(topic)).sealedSegments().restorePage(page);
-      case TopicSnapshotItem.RecentlySealed(TopicName topic, Bytes page) ->
-          requireNonNull(byName.get(topic)).sealedSegments().restoreRecent(page);
-      case TopicSnapshotItem.Lost(TopicName topic, Gap gap) ->
-          requireNonNull(byName.get(topic)).gaps().add(gap);
-      case TopicSnapshotItem.PossiblyLost(var topic, var gap) ->
-          requireNonNull(byName.get(topic)).gaps().add(gap);
-      case TopicSnapshotItem.GroupSkip(var topic, var group, var floor) ->
-          requireNonNull(byName.get(topic)).gaps().skips().put(group, floor);
-      case TopicSnapshotItem.FloorWithoutGaps(var topic, var floor) ->
-          requireNonNull(byName.get(topic)).gaps().skips().restore(floor);
-      case TopicSnapshotItem.InexactFloor(var topic, var floor) ->
-          requireNonNull(byName.get(topic)).restore(floor);
-      case TopicSnapshotItem.Skipped(var topic, var skip) ->
-          requireNonNull(byName.get(topic)).skipped().add(skip);
-      case TopicSnapshotItem.Unnumbered(var topic, var skip) ->
-          requireNonNull(byName.get(topic)).skippedNumbers().add(skip);
-      case TopicSnapshotItem.MustBeDeleted(TopicName topic) ->
-          requireNonNull(byName.get(topic)).markForDeletion();
-      case TopicSnapshotItem.Owned(TopicName topic, String owner) ->
-          requireNonNull(byName.get(topic)).chargeTo(owner);
+      case TopicSnapshotItem.SealedPage(Bytes page) ->
+          lastRestored().sealedSegments().restorePage(page);
+      case TopicSnapshotItem.RecentlySealed(Bytes page) ->
+          lastRestored().sealedSegments().restoreRecent(page);
+      case TopicSnapshotItem.Lost(Gap gap) -> lastRestored().gaps().add(gap);
+      case TopicSnapshotItem.PossiblyLost(var gap) -> lastRestored().gaps().add(gap);
+      case TopicSnapshotItem.GroupSkip(var group, var floor) ->
+          lastRestored().gaps().skips().put(group, floor);
+      case TopicSnapshotItem.FloorWithoutGaps(var floor) ->
+          lastRestored().gaps().skips().restore(floor);
+      case TopicSnapshotItem.InexactFloor(var floor) -> lastRestored().restore(floor);
+      case TopicSnapshotItem.Skipped(var skip) -> lastRestored().skipped().add(skip);
+      case TopicSnapshotItem.Unnumbered(var skip) -> lastRestored().skippedNumbers().add(skip);
+      case TopicSnapshotItem.MustBeDeleted() -> lastRestored().markForDeletion();
+      case TopicSnapshotItem.Owned(String owner) -> lastRestored().chargeTo(owner);
       case TopicSnapshotItem.Tail(PossibleTail tail) -> tails.put(tail);
       case TopicSnapshotItem.PendingTask pendingTask ->
           replicaTasks.add(pendingTask.replica(), pendingTask.task());
     }
+  }
+
+  private Topic lastRestored() {
+    return byName.sequencedValues().getLast();
   }
 }

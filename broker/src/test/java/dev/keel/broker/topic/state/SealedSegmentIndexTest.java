@@ -13,7 +13,6 @@ import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
-import dev.keel.protocol.topic.TopicName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -152,7 +151,6 @@ class SealedSegmentIndexTest {
   private void restoreFromSnapshot() {
     SealedSegmentIndex restored = new SealedSegmentIndex(TOPIC, MetadataSettings.TINY);
     index.save(
-        new TopicName("arrivals"),
         item -> {
           if (item instanceof TopicSnapshotItem.SealedPage saved) {
             restored.restorePage(saved.page());

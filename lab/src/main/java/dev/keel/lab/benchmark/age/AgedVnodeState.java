@@ -79,10 +79,10 @@ record AgedVnodeState(AgePlan plan, List<DiskId> disks, long nowMillis) {
             List.of()));
     items.add(
         new TopicSnapshotItem.Active(
-            name, new ActiveRange(active, 1, 0, List.of(), null, false, List.of())));
+            new ActiveRange(active, 1, 0, List.of(), null, false, List.of())));
     for (int from = 0; from < sealed; from += PACKING.segmentsPerPage()) {
       int end = Math.min(sealed, from + PACKING.segmentsPerPage());
-      items.add(new TopicSnapshotItem.SealedPage(name, page(first, from, end)));
+      items.add(new TopicSnapshotItem.SealedPage(page(first, from, end)));
     }
     return items;
   }

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 final class FullClusterCheck {
   private static final String BULK = "bulk";
   private static final String VALUE = "x" + Incompressible.text(999);
-  private static final String LOAD = "load";
+  static final String LOAD = "load";
   private static final int RECORDS = 100;
   private static final int RECORDS_A_BURST = 500;
   private static final int LOAD_SECONDS = 20;

@@ -2,15 +2,34 @@ package dev.keel.lab.cluster.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.simulator.testing.ExpectedToFail;
-import org.junit.jupiter.api.Test;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.simulator.World;
+import dev.keel.storage.StorageSettings;
+import dev.keel.storage.format.FileKind;
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Any change may give this seed another run. If it then passes, the bug is not thereby fixed. */
+/**
+ * The disks fill while the Raft logs of 1,500 new topics are too short for a snapshot, so the
+ * reserves are sized for those logs. Every topic then fails over, and the logs become snapshots.
+ */
 class ExhaustedReserveTest {
-  @Test
-  @ExpectedToFail(bug = 239, with = "A full cluster deletes no topic")
-  void aTopicCanBeDeletedOnceEveryDiskIsFull() {
-    assertThat(new Simulation(6_000_150, Simulation.FEWEST_BROKERS, line -> {}).run().breaches())
-        .isEmpty();
+  @ParameterizedTest
+  @CsvSource({"4, 8", "5, 8"})
+  void everyBrokerCanBeEmptiedOnceEveryDiskIsFull(int brokers, int vnodes) {
+    var cluster = new SimCluster(new World(1), brokers, vnodes, StorageSettings.SMALL);
+
+    new FullClusterCheck(cluster).run();
+    cluster.runFor(Duration.ofSeconds(20));
+    cluster.await(cluster.admin().deleteTopic(FullClusterCheck.LOAD));
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.brokers()).filteredOn(ExhaustedReserveTest::holdsRecords).isEmpty();
+  }
+
+  private static boolean holdsRecords(SimBroker broker) {
+    return !FileKind.SORTED.numbers(broker.machine().disk()).isEmpty();
   }
 }
