@@ -11,5 +11,5 @@ or that lies among stored numbers and has no note. If both begin at one number, 
 
 **Test:** `ReusedNumbersTest.otherRecordsUnderUsedNumbersAreNotAcknowledged`, and `norUnderNumbersThatAreTooOldToCompare`.
 
-**Cost:** each batch is hashed, and a note has 20 bytes more. A resend must have the same ends, and be among the last five, as in Kafka. At first a producer that had given up such a batch [could not go on](225-kafkajs-never-recovers.md).
+**Cost:** each batch is hashed, and a note has 20 bytes more. A resend must be among the last five, as in Kafka, and at first had to [have the same ends](245-resend-cut-differently.md). At first a producer that had given up such a batch [could not go on](225-kafkajs-never-recovers.md).
 The notes' format changed, and the journal's version rose with it.

@@ -7,6 +7,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.keel.common.Bytes;
 import dev.keel.common.NewRecord;
 import dev.keel.protocol.record.RecordPacker;
+import dev.keel.protocol.segment.RecordHashes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
@@ -103,11 +105,15 @@ final class BatchDecoder {
     List<NewRecord> decoded = new ArrayList<>();
     List<Long> fingerprints = new ArrayList<>();
     HashStream64 contents = Hashing.xxh3_64().hashStream();
+    HashStream64 ofRecord = Hashing.xxh3_64().hashStream();
+    IntStream.Builder hashes = IntStream.builder();
     boolean ofAll = DecodedBatch.beginsLaterEpoch(batch.producerEpoch(), batch.baseSequence());
     while (body.hasRemaining()) {
       TimedRecord read = readRecord(body, batch.baseTimestamp());
       decoded.add(read.record());
-      read.addTo(contents);
+      long hash = read.addTo(ofRecord.reset()).getAsLong();
+      contents.putLong(hash);
+      hashes.add((int) hash);
       if (ofAll || !body.hasRemaining()) {
         fingerprints.add(read.fingerprint());
       }
@@ -125,6 +131,7 @@ final class BatchDecoder {
         decoded,
         fingerprints,
         contents.getAsLong(),
+        RecordHashes.of(hashes.build().toArray()),
         uncompressedBytes,
         heapBytes);
   }

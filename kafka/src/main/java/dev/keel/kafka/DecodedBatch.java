@@ -2,6 +2,7 @@ package dev.keel.kafka;
 
 import dev.keel.client.Producer;
 import dev.keel.common.NewRecord;
+import dev.keel.protocol.segment.RecordHashes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,6 +20,7 @@ record DecodedBatch(
     List<NewRecord> records,
     List<Long> fingerprints,
     long contents,
+    RecordHashes hashes,
     int uncompressedBytes,
     long heapBytes) {
   boolean isIdempotent() {

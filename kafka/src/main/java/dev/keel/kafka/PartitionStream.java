@@ -187,7 +187,8 @@ final class PartitionStream {
                     batch.lastNumber(),
                     batch.fingerprints().getLast(),
                     batch.contents(),
-                    listener));
+                    listener,
+                    batch.hashes()));
   }
 
   private static CompletableFuture<Void> admit(BatchNotes notes, DecodedBatch first) {

@@ -1,5 +1,6 @@
 package dev.keel.broker.vnode;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.broker.clock.MajorityTime;
@@ -19,12 +20,15 @@ import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.RecentBatches;
+import dev.keel.protocol.segment.RecordHashes;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.SequenceRules;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.TopicRequest.ClaimName;
 import dev.keel.protocol.wire.TopicRequest.Locate;
+import dev.keel.protocol.wire.TopicRequest.NoteBatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -180,6 +184,28 @@ class ProducerBudgetTest {
     }
 
     assertThat(segments.getLast()).isGreaterThan(segments.getFirst() / 12);
+  }
+
+  @Test
+  void theHashesOfKafkasRecordsAreForgottenForTheNamesUnusedForLongest() {
+    Topic topic = create("arrivals", 1);
+    var rules = new SequenceRules(true, null, true);
+    int records = RecordHashes.MAX_RECORDS;
+    var batch =
+        new RecentBatches.Noted(1, records, 0, 0, 0, RecordHashes.of(new int[records]).packed());
+
+    for (int i = 0; i < 300; i++) {
+      var name = new ProducerId(i);
+      apply(
+          new TopicCommand.Claim(
+              topic.id(), new ClaimName(topic.name(), name, 1, rules, null), 1, false));
+      apply(new TopicCommand.Note(new NoteBatch(topic.name(), name, batch, 1), null, true));
+    }
+
+    assertThat(snapshotBytes()).isBetween(6 << 20, 9 << 20);
+    assertThat(
+            requireNonNull(topic.producers().named(new ProducerId(298))).recentBatches().batches())
+        .containsExactly(batch);
   }
 
   private Topic create(String name, int ranges) {

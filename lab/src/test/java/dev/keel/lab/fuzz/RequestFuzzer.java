@@ -14,6 +14,7 @@ import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.RecentBatches;
+import dev.keel.protocol.segment.RecordHashes;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.wire.BetweenBrokers;
 import dev.keel.protocol.wire.ClusterRequest;
@@ -129,7 +130,10 @@ final class RequestFuzzer implements Fuzzer {
       ProducerId name = ProducerId.named("feed");
       values.learn(
           new TopicRequest.NoteBatch(
-              topic.name(), name, new RecentBatches.Noted(2, 2, 0, 0, 1), 0));
+              topic.name(),
+              name,
+              new RecentBatches.Noted(2, 2, 0, 0, 1, RecordHashes.of(new int[1]).packed()),
+              0));
       values.learn(
           new TopicRequest.FindResent(
               topic.name(), topic.id(), Map.of(name, 1L), StepFunction.ZERO, Long.MAX_VALUE));

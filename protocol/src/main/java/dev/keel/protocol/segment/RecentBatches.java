@@ -1,5 +1,6 @@
 package dev.keel.protocol.segment;
 
+import dev.keel.common.Bytes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Java producer goes on at a new leader while it waits for the old, so each listener has its own
  * five. So have the batches that were resent to another, since those are older than its own.
  *
- * @param batches the highest numbers first
+ * @param batches the highest numbers first. Two overlap if a resend was cut differently
  * @param incomplete whether later ones may have been lost with the vnode, and none is noted since
  * @param abandoned the {@link Noted#contents} of the batches from before the name was restarted
  * @param abandonedEnds the number after each of those batches, where a producer may yet go on
@@ -37,14 +38,43 @@ public record RecentBatches(
    * @param fingerprint of its last record, with the timestamp
    * @param contents a hash of all its records, without the timestamps, which KafkaJS renews
    * @param listener the node id of the listener that got it
+   * @param packedHashes of all its records while it is one of the last two, and later only of the
+   *     first
    */
-  public record Noted(long first, long last, long fingerprint, long contents, int listener) {
-    public boolean isSameAs(Noted other) {
+  public record Noted(
+      long first, long last, long fingerprint, long contents, int listener, Bytes packedHashes) {
+    public RecordHashes hashes() {
+      return new RecordHashes(packedHashes);
+    }
+
+    private boolean isSameAs(Noted other) {
       return first == other.first && last == other.last && contents == other.contents;
     }
 
+    private boolean overlaps(Noted other) {
+      return first <= other.last && other.first <= last;
+    }
+
+    private boolean differsFrom(Noted other) {
+      if (first == other.first && last == other.last) {
+        return contents != other.contents;
+      }
+      return first <= other.first
+          ? hashes().differFrom(other.hashes(), other.first - first)
+          : other.differsFrom(this);
+    }
+
+    private long hashedBelow() {
+      return first + hashes().count();
+    }
+
+    private Noted hashing(int records) {
+      return new Noted(
+          first, last, fingerprint, contents, listener, hashes().first(records).packed());
+    }
+
     private Noted resent() {
-      return new Noted(first, last, fingerprint, contents, SEVERAL_LISTENERS);
+      return new Noted(first, last, fingerprint, contents, SEVERAL_LISTENERS, packedHashes);
     }
   }
 
@@ -54,11 +84,15 @@ public record RecentBatches(
   private static final int PER_LISTENER = 5;
   private static final int MAX_LISTENERS = 3;
   private static final int MAX_ABANDONED = 100;
+
+  /** Sarama, which cuts its resends anew, has no more batches unanswered. */
+  private static final int FULLY_HASHED = 2;
+
   private static final int SEVERAL_LISTENERS = -1;
 
-  /** Any other batch that shares numbers with {@code added} must have been refused. */
+  /** {@code added} must have no {@link #rivalOf rival}. */
   public RecentBatches with(Noted added) {
-    Noted earlier = sharingNumbersWith(added);
+    Noted earlier = batches.stream().filter(added::isSameAs).findFirst().orElse(null);
     Noted noted =
         earlier == null || earlier.listener() == added.listener() ? added : added.resent();
     Map<Integer, Integer> counts = new HashMap<>(Map.of(SEVERAL_LISTENERS, 0));
@@ -69,7 +103,7 @@ public record RecentBatches(
             batch -> {
               if ((counts.containsKey(batch.listener()) || counts.size() <= MAX_LISTENERS)
                   && counts.merge(batch.listener(), 1, Integer::sum) <= PER_LISTENER) {
-                kept.add(batch);
+                kept.add(batch.hashing(kept.size() < FULLY_HASHED ? RecordHashes.MAX_RECORDS : 1));
               }
             });
     return new RecentBatches(List.copyOf(kept), false, abandoned, abandonedEnds, restartedByMillis);
@@ -97,28 +131,53 @@ public record RecentBatches(
     return new RecentBatches(batches, incomplete, List.of(), List.of(), 0);
   }
 
-  /** The batch of other records that has some of the same numbers. */
+  /** How many hashes {@link #withFirstHashesOnly} would free. */
+  public long spareHashes() {
+    return batches.stream().mapToLong(batch -> Math.max(0, batch.hashes().count() - 1)).sum();
+  }
+
+  public RecentBatches withFirstHashesOnly() {
+    List<Noted> kept = batches.stream().map(batch -> batch.hashing(1)).toList();
+    return new RecentBatches(kept, incomplete, abandoned, abandonedEnds, restartedByMillis);
+  }
+
+  /** The earliest batch that is known to have another record under one of these numbers. */
   public @Nullable Noted rivalOf(Noted batch) {
-    Noted earlier = sharingNumbersWith(batch);
-    return earlier == null || earlier.isSameAs(batch) ? null : earlier;
+    return batches.reversed().stream()
+        .filter(each -> each.overlaps(batch) && each.differsFrom(batch))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Whether a batch without a rival is known to agree with all that has had its numbers.
+   *
+   * @param storedBelow the numbers below this one have been used, even if they have no note
+   */
+  public boolean agreesWith(Noted batch, long storedBelow) {
+    long usedBelow = storedBelow;
+    long comparedBelow = batch.first();
+    for (Noted each : batches.reversed()) {
+      if (each.isSameAs(batch)) {
+        return true;
+      } else if (each.overlaps(batch)) {
+        usedBelow = Math.max(usedBelow, each.last() + 1);
+        if (each.first() <= comparedBelow) {
+          comparedBelow =
+              Math.max(comparedBelow, Math.min(each.hashedBelow(), batch.hashedBelow()));
+        }
+      }
+    }
+    return comparedBelow > batch.last() || comparedBelow >= usedBelow;
   }
 
   /** Whether all the batches that have followed {@code batch} are still here. */
   public boolean hasAllAfter(Noted batch) {
-    long noted =
-        batches.stream()
-            .filter(each -> each.first() > batch.last())
-            .mapToLong(each -> each.last() - each.first() + 1)
-            .sum();
-    return noted == batches.getFirst().last() - batch.last();
-  }
-
-  /** The earliest, if there are several. */
-  public @Nullable Noted sharingNumbersWith(Noted other) {
-    return batches.reversed().stream()
-        .filter(batch -> batch.first() <= other.last() && other.first() <= batch.last())
-        .findFirst()
-        .orElse(null);
+    long notedFrom = batches.getFirst().first();
+    for (Noted each : batches) {
+      notedFrom = each.last() + 1 < notedFrom ? notedFrom : Math.min(notedFrom, each.first());
+    }
+    return notedFrom <= batch.last() + 1;
   }
 
   /** Whether one of these records may have ended a batch, under a number below {@code first}. */

@@ -233,7 +233,8 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   /**
    * A Kafka listener is about to store this batch, or only asks. It fails with {@code CONFLICT}
    * below the name's floor, and with {@code BAD_REQUEST} if the name is not known in this
-   * incarnation. It fails too if other records may have had these numbers.
+   * incarnation. It fails too if other records may have had these numbers. Only one that asks is
+   * told the notes.
    */
   @Tag(263)
   record NoteBatch(

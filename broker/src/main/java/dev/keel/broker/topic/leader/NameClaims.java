@@ -3,6 +3,7 @@ package dev.keel.broker.topic.leader;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.locate.SegmentOpener;
 import dev.keel.broker.topic.producers.NamedProducer;
+import dev.keel.broker.topic.producers.ProducerBudget;
 import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicCommand;
@@ -17,6 +18,7 @@ import dev.keel.protocol.segment.AcknowledgedEnd;
 import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.RecentBatches;
+import dev.keel.protocol.segment.RecordHashes;
 import dev.keel.protocol.segment.SequenceRules;
 import dev.keel.protocol.segment.StoredEvidence;
 import dev.keel.protocol.segment.StoredEvidence.LastAcknowledged;
@@ -39,6 +41,7 @@ final class NameClaims {
   private final LastingGaps gaps = new LastingGaps();
   private final AbandonedBatches abandoned = new AbandonedBatches();
   private final LastingRepeats repeats = new LastingRepeats();
+  private long hashesUntilCheck;
 
   NameClaims(TopicContext context, SegmentOpener opener) {
     this.context = context;
@@ -116,21 +119,40 @@ final class NameClaims {
   }
 
   void note(Topic topic, NoteBatch request, Callback<RecentBatches> done) {
-    Runnable answer = () -> done.complete(topic.producers().recentBatchesOf(request.name()));
     NamedProducer named = topic.producers().named(request.name());
     if (request.batch() == null && named != null && repeats.haveLasted(request.topic(), named)) {
       done.ok(RecentBatches.NONE);
     } else if (request.batch() == null) {
-      answer.run();
+      done.complete(topic.producers().recentBatchesOf(request.name()));
+    } else if (!isWellFormed(request.batch())) {
+      done.refuse(ErrorCode.BAD_REQUEST, "The batch's numbers or hashes are out of range.");
     } else {
       boolean restart =
           named != null
               && abandoned.isBlockedByOne(
                   request.topic(), named, request.batch(), context.loop().nanoTime());
-      var command =
-          new TopicCommand.Note(request, restart ? context.loop().random().nextLong() : null);
-      context.leadership().propose(command, done.delegateFailure(applied -> answer.run()));
+      Long successor = restart ? context.loop().random().nextLong() : null;
+      var command = new TopicCommand.Note(request, successor, isBudgetDue(request.batch()));
+      context
+          .leadership()
+          .propose(command, done.delegateFailure(applied -> done.ok(RecentBatches.NONE)));
     }
+  }
+
+  private static boolean isWellFormed(RecentBatches.Noted batch) {
+    return 1 <= batch.first()
+        && batch.first() <= batch.last()
+        && batch.last() <= MAX_SEQUENCE
+        && batch.hashes().count() <= RecordHashes.MAX_RECORDS;
+  }
+
+  private boolean isBudgetDue(RecentBatches.Noted batch) {
+    hashesUntilCheck -= batch.hashes().count();
+    if (hashesUntilCheck > 0) {
+      return false;
+    }
+    hashesUntilCheck = ProducerBudget.HASHES_BETWEEN_CHECKS;
+    return true;
   }
 
   /** Later entries may have been applied too, so the claim is checked once more. */

@@ -9,8 +9,8 @@ import java.util.function.ToLongFunction;
 
 /**
  * Bounds the producer tables of one vnode to about 28 MiB of heap, or 55 if all are Kafka's, and
- * 120 if each of those has also used three listeners. It depends only on replicated state, so every
- * replica enforces it alike as it applies an entry.
+ * 120 if each of those has also used three listeners, and 9 more for their records' hashes. It
+ * depends only on replicated state, so every replica enforces it alike as it applies an entry.
  */
 public final class ProducerBudget {
   /**
@@ -33,6 +33,12 @@ public final class ProducerBudget {
   private static final long STEPS_PER_VNODE = 400_000;
 
   private static final long ROWS_PER_VNODE = 300_000;
+
+  /** A hash of a Kafka producer's record takes 4 bytes. */
+  private static final long HASHES_PER_VNODE = 2_000_000;
+
+  /** {@link #enforceAfterNotes} looks at every table, so it is due only after so many hashes. */
+  public static final long HASHES_BETWEEN_CHECKS = HASHES_PER_VNODE / 8;
 
   private ProducerBudget() {}
 
@@ -63,6 +69,13 @@ public final class ProducerBudget {
     table.limitRows(PER_RANGE * ranges);
     shrinkLargest(all, ROWS_PER_VNODE, ProducerTable::rows, ProducerTable::limitRows);
     shrinkLargest(all, STEPS_PER_VNODE, ProducerTable::steps, ProducerTable::limitSteps);
+  }
+
+  /**
+   * A resend that is cut differently, and cannot be compared, is told that its outcome is unknown.
+   */
+  public static void enforceAfterNotes(List<ProducerTable> all) {
+    shrinkLargest(all, HASHES_PER_VNODE, ProducerTable::hashes, ProducerTable::limitHashes);
   }
 
   private static void shrinkLargest(

@@ -84,6 +84,7 @@ public final class ProducerTable {
   private StepFunction forgottenThrough = StepFunction.NONE;
   private long steps;
   private long rows;
+  private long hashes;
 
   public @Nullable NamedProducer named(ProducerId name) {
     return names.get(name);
@@ -187,7 +188,7 @@ public final class ProducerTable {
         add(known.restarted(successor, batch.first()));
       }
       return Result.failed(rival.first() == batch.first() ? NUMBERS_TAKEN : NUMBERS_USED);
-    } else if (batch.first() < known.next() && recent.sharingNumbersWith(batch) == null) {
+    } else if (!recent.agreesWith(batch, known.next())) {
       return Result.failed(NUMBERS_USED);
     }
     use(known.noting(batch));
@@ -360,6 +361,21 @@ public final class ProducerTable {
     return rows;
   }
 
+  long hashes() {
+    return hashes;
+  }
+
+  /**
+   * Forgets the records' hashes of the names unused for longest, until at most so many are left.
+   */
+  void limitHashes(long most) {
+    for (NamedProducer named : List.copyOf(names.values())) {
+      if (hashes > most && named.recentBatches().spareHashes() > 0) {
+        put(named.with(named.recentBatches().withFirstHashesOnly()));
+      }
+    }
+  }
+
   /** Forgets the oldest segments' unnamed producers, until at most so many rows are left. */
   void limitRows(long most) {
     while (rows > most) {
@@ -419,6 +435,7 @@ public final class ProducerTable {
     namesById.remove(named.id());
     namesByOwner.computeIfPresent(named.owner(), (owner, count) -> count == 1 ? null : count - 1);
     steps -= named.weight();
+    hashes -= named.recentBatches().spareHashes();
   }
 
   private void use(NamedProducer named) {
@@ -430,6 +447,8 @@ public final class ProducerTable {
   private void put(NamedProducer named) {
     NamedProducer old = names.put(named.name(), named);
     steps += named.weight() - (old == null ? 0 : old.weight());
+    hashes +=
+        named.recentBatches().spareHashes() - (old == null ? 0 : old.recentBatches().spareHashes());
     if (old == null) {
       namesByOwner.merge(named.owner(), 1, Integer::sum);
     }

@@ -109,7 +109,8 @@ public sealed interface TopicCommand {
 
   /** With a {@code successor}, the name restarts if another batch has these numbers. */
   @Tag(43)
-  record Note(TopicRequest.NoteBatch request, @Nullable Long successor) implements TopicCommand {}
+  record Note(TopicRequest.NoteBatch request, @Nullable Long successor, boolean checksBudget)
+      implements TopicCommand {}
 
   /** Dates the topics' producers by a reading of the majority's clocks, and expires idle ones. */
   @Tag(42)

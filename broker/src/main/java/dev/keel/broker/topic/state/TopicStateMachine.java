@@ -204,8 +204,8 @@ public final class TopicStateMachine {
       case TopicCommand.RaiseFloors(var name, var id, var lastSequences) ->
           find(name, id).then(topic -> producers.raiseFloors(topic, lastSequences));
       case TopicCommand.Mark(var mark) -> producers.mark(mark);
-      case TopicCommand.Note(var note, var successor) ->
-          find(note.topic()).then(topic -> topic.producers().note(note, successor));
+      case TopicCommand.Note note ->
+          find(note.request().topic()).then(topic -> producers.note(topic, note));
       case TopicCommand.AgeProducers(var now, long uptime) -> {
         clock = clock.polled(now, uptime);
         yield producers.age(clock.withoutJumps(now, uptime));

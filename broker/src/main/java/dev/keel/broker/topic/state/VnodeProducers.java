@@ -56,6 +56,13 @@ public final class VnodeProducers {
     return Result.ok(Done.DONE);
   }
 
+  Result<Done> note(Topic topic, TopicCommand.Note note) {
+    if (note.checksBudget()) {
+      ProducerBudget.enforceAfterNotes(tables());
+    }
+    return topic.producers().note(note.request(), note.successor());
+  }
+
   Result<Done> mark(MarkStored mark) {
     ProducerTable left = ofDeleted.get(mark.topic());
     return (left != null ? Result.ok(left) : topics.find(mark.topic()).map(Topic::producers))

@@ -5,6 +5,7 @@ import dev.keel.client.internal.session.ClientSession;
 import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.RecentBatches;
+import dev.keel.protocol.segment.RecordHashes;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.protocol.wire.TopicRequest.ClaimName;
@@ -57,9 +58,10 @@ public final class BatchNotes {
 
   /** It fails if other records may have had these numbers. */
   public CompletableFuture<?> note(
-      long first, long last, long fingerprint, long contents, int listener) {
+      long first, long last, long fingerprint, long contents, int listener, RecordHashes hashes) {
     var batch =
-        new RecentBatches.Noted(onWire(first), onWire(last), fingerprint, contents, listener);
+        new RecentBatches.Noted(
+            onWire(first), onWire(last), fingerprint, contents, listener, hashes.packed());
     return call(new NoteBatch(topic, name, batch, incarnation));
   }
 

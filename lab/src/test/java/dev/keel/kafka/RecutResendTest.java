@@ -1,0 +1,75 @@
+package dev.keel.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.common.TopicSettings;
+import dev.keel.lab.cluster.harness.SimClient;
+import java.time.Duration;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A producer that resends its records under the same numbers but in other batches, as Sarama. */
+class RecutResendTest extends IdempotentProducerScenario {
+  @ParameterizedTest
+  @ValueSource(strings = {"a b,c d,e", "a,b c d e", "a b c d e", "a b c,d,e"})
+  void eachRecordIsStoredOnce(String cuts) {
+    cluster.createTopic(TOPIC, TopicSettings.DEFAULT.withMinRanges(4));
+    answer(connect(), 0, 0, "a", "b", "c", "d");
+
+    int sequence = 0;
+    for (String batch : cuts.split(",", -1)) {
+      String[] keys = batch.split(" ", -1);
+      assertThat(answer(connect(), 0, sequence, keys)).isEqualTo(Errors.NONE);
+      assertThat(answer(connect(), 0, sequence, keys)).as("once more").isEqualTo(Errors.NONE);
+      sequence += keys.length;
+    }
+
+    assertThat(stored()).containsExactlyInAnyOrder("a", "b", "c", "d", "e");
+  }
+
+  /** The first attempt's listener stalls at each step of its way in turn. */
+  @Test
+  void thoughTheFirstAttemptIsStoredLate() {
+    cluster.createTopic(TOPIC, TopicSettings.DEFAULT.withMinRanges(4));
+    SimClient slow = cluster.newClient();
+    for (int i = 0; i < 30; i++) {
+      var late = send(connect(LISTENER, slow.keel()), 0, 4 * i, "a" + i, "b" + i, "c" + i);
+      cluster.runFor(Duration.ofNanos(300_000L * i));
+      slow.machine().pause();
+      assertThat(answer(connect(), 0, 4 * i, "a" + i)).isEqualTo(Errors.NONE);
+      slow.machine().resume();
+      assertThat(answer(connect(), 0, 4 * i + 1, "b" + i, "c" + i, "d" + i)).isEqualTo(Errors.NONE);
+      cluster.await(late);
+    }
+
+    assertThat(stored()).hasSize(120).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, a x", "0, a b x d", "1, b x", "2, x d"})
+  void aBatchThatAgreesOnlyInPartIsNotAcknowledged(int sequence, String keys) {
+    cluster.createTopic(TOPIC);
+    answer(connect(), 0, 0, "a", "b", "c");
+
+    assertThat(answer(connect(), 0, sequence, keys.split(" ", -1))).isNotEqualTo(Errors.NONE);
+    assertThat(stored()).containsExactly("a", "b", "c");
+  }
+
+  /** Only the first record of such an old batch can be compared. */
+  @Test
+  void aPieceThatCannotBeComparedFailsAndIsNeverStoredAgain() {
+    cluster.createTopic(TOPIC);
+    answer(connect(), 0, 0, "a", "b", "c");
+    answer(connect(), 0, 3, "d");
+    answer(connect(), 0, 4, "e");
+
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThat(answer(connect(), 0, 0, "a", "b")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+      cluster.runFor(Duration.ofSeconds(11));
+    }
+    assertThat(stored()).doesNotHaveDuplicates();
+  }
+}
