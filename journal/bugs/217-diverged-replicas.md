@@ -10,7 +10,7 @@ And a follower never compares the entries that it has applied: it answered its l
 
 **Fix:** a replica skips a random number of terms if another of its group has missed its broker's startup check (`TermGaps`). So the second history has other terms, and higher ones, and wins when the witness returns.
 A follower acknowledges only what its leader has sent (MicroRaft's patch 31), and compares that with what it has applied (`DivergenceCheck`). On a conflict it starts again from its snapshot, or from nothing if that is wrong too.
-In the second case it elects nobody whose log lacks that leader's term.
+In the second case it elects nobody that [would have lost to its old log](240-discard-leaves-no-leader.md).
 
 **Left, as part of 109:** the first history may have skipped terms too, if a broker restarted in it while a replica was down. The second still wins if its machine did not know the disk and the first's did.
 Otherwise chance decides which wins, and the other's records are taken back; and about once in a thousand such cases their terms coincide, as before.

@@ -4,13 +4,21 @@
 
 **Found by:** a developer, while fixing 217.
 
-**Cause:** brokers adopt the map with the highest epoch, which was the witness's. The root went on from a lower one, so nobody adopted its changes. And that map gives half of the vnode's names to a child, whose state is that of the first history.
+**Cause:** brokers adopt the map with the highest epoch, which was the witness's, while [the Raft logs settle on the second history](217-diverged-replicas.md). That map gives half of the vnode's names to a child, whose state is that of the first.
 
-**Fix, for the root:** before any change, its leader logs its saved map if that is ahead of the root's, as it does with the initial map.
+**Fix:** the map follows the root's log, and the parent's log decides whether there was a split.
 
-**Open:** the child's topics and groups go back to the first history. To drop the witness's map instead, a broker would have to tell that a higher epoch is of a history that has lost, and undo what it has done under it. That was not built.
-Two maps of the same epoch can also differ, until the next change. Moves of replicas that are taken back were not tested.
+- Once the root has skipped terms, its leader skips 32 epochs for each (`SkipEpochs`). So the history that wins in the root has the later map too. A broker stops a replica that this map lacks.
+  A start skips as many terms in each of its groups, so that the same history wins in all.
+- If only the map has the split, as when the root had no majority in the second history, the parent [splits again](238-parent-keeps-the-childs-topics.md), and the child begins from that later state.
+- If only the parent has it, its leader has the root put the child back on the ring (`ReinstateVnode`).
+- The root's leader logs its saved map if that is ahead of the root's, as it does with the initial map.
 
-**Test:** `AfterALateRollbackTest.theRootGoesOnThoughAChangeOfItsMapWasTakenBack`. Its `laterRecordsAreKeptThoughASplitWasTakenBack` is expected to fail.
+To set the witness's directory aside was considered. With three brokers that leaves one replica of each group, since the restored disk goes too, and it would hide the witness's orphaned tails.
 
-**Cost:** none.
+**Left:** [moves of replicas that are taken back](248-move-taken-back.md), which a split can set off among more than three brokers. By reading, a child cannot be put back if the second history has given its id to another.
+
+**Test:** `AfterALateRollbackTest` and `SplitTakenBackTest`.
+
+**Cost:** a start while another replica of the root is down changes the map once, and epochs can be large. None are skipped beyond 2^31 in an era. The log of a child that was taken back stays on the witness's disk until its id is used again.
+Format: a field each in the map and in the snapshots of the root and of a vnode, and a command. Protocol: one request.

@@ -4,10 +4,11 @@
 
 **Found by:** a tester of the fix of 230.
 
-**Cause:** by reading, the map says that the split is complete, and the parent's log has no split. So both vnodes manage the child's topics, and only the child hears of a change of settings.
+**Cause:** the map said that the split was complete, and the parent's log had no split. So both vnodes managed the child's topics, and only the child heard of a change of settings.
 
-**Open:** no fix has been tried. A leader whose state reaches beyond its arc, with no child pending, could drop that part, or leave it alone.
+**Fix:** that map now [mostly loses](230-map-taken-back.md). Where it does not, a leader whose state reaches into a child's arc splits, whether or not the child is pending.
+A replica of the child waits for that handover as long as its broker's replica of the parent has the arc. It then has later terms than the first history's, and wins.
 
-**Test:** `AfterALateRollbackTest.aLongerRetentionKeepsRecordsThoughASplitWasTakenBack` is expected to fail.
+**Test:** `AfterALateRollbackTest.aLongerRetentionKeepsRecordsThoughASplitWasTakenBack`, and `SplitTakenBackTest.aSplitThatOnlyTheMapHasIsMadeAgainFromTheLaterState`.
 
-**Cost:** none.
+**Cost:** a broker that was down for a split starts its replica of the child only once that of the parent has caught up.

@@ -3,6 +3,7 @@ package dev.keel.broker.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.access.AccessListStore;
+import dev.keel.broker.cluster.bootstrap.TermGaps;
 import dev.keel.broker.cluster.map.ClusterMapStore;
 import dev.keel.broker.cluster.map.RootCommand;
 import dev.keel.broker.cluster.map.RootState;
@@ -76,6 +77,9 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
     leadership = won;
     if (state.map() != null) {
       mapStore.offer(state.map());
+    }
+    if (state.termsSinceLastSkip(won.term()) >= TermGaps.SHORTEST) {
+      propose(new RootCommand.SkipEpochs(), Callback.ignore());
     }
   }
 

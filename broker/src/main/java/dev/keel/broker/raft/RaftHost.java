@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -128,6 +129,23 @@ public final class RaftHost {
       context.raftLogs().replace(group, List.of());
     }
     return incarnation.isPresent();
+  }
+
+  /**
+   * Stops the replicas of all other groups. A group leaves the map only when a late rollback takes
+   * back the split that made it. Its log stays, since its parent may yet have it reinstated.
+   */
+  public void runOnly(Set<VnodeId> groups) {
+    for (VnodeId group : List.copyOf(replicas.keySet())) {
+      if (!groups.contains(group)) {
+        LOG.warn(
+            "The split that made {} has been taken back, since a disk was restored from an old copy.",
+            group);
+        RaftReplica<?, ?> replica = requireNonNull(replicas.remove(group));
+        unclaimedLogs.put(group, replica.saveLog());
+        replica.stop();
+      }
+    }
   }
 
   /**

@@ -78,7 +78,7 @@ final class RaftReplica<C, R> {
     this.electionPriority = new ElectionPriority(replicaSetView, context.clock(), node);
     this.slowCandidacy = new SlowCandidacy(context.clock(), unflushed, node);
     this.emptyAppendFilter = new EmptyAppendFilter(context.clock());
-    this.divergence = new DivergenceCheck(node, replicaSetView.self(), recovery.discardedFor());
+    this.divergence = new DivergenceCheck(node, recovery);
     node.start();
   }
 

@@ -9,6 +9,7 @@ import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.Request;
@@ -56,6 +57,25 @@ final class ClusterController {
 
   void splitVnode(Request.SplitVnode request, Callback<Done> done) {
     splits.request(request, view(), done);
+  }
+
+  void reinstate(Request.ReinstateVnode request, Callback<Done> done) {
+    ClusterMap map = view().map();
+    Vnode child = request.child();
+    if (map.ring().find(child.id()).isPresent()
+        || !map.ring().at(child.start()).id().equals(request.parent())) {
+      done.ok(Done.DONE);
+      return;
+    }
+    membership.replaceMap(
+        map.withRing(map.ring().with(child)).inNextEpoch(),
+        done.delegateFailure(
+            next -> {
+              LOG.warn(
+                  "{} is on the ring again. A restored disk had taken its split out of the map.",
+                  child.id());
+              done.ok(Done.DONE);
+            }));
   }
 
   private void runRound() {

@@ -87,6 +87,14 @@ public final class RootReplica implements RoleListener<RootCommand, ClusterMap> 
     }
   }
 
+  public void reinstate(Request.ReinstateVnode request, Callback<Done> done) {
+    if (controller == null) {
+      done.fail(Failure.notLeader(raft.likelyLeaderOf(VnodeId.ROOT)));
+    } else {
+      controller.reinstate(request, done);
+    }
+  }
+
   public void recoverVnode(Request.RecoverVnode request, Callback<VnodeRecoveryPlan> done) {
     if (controller == null) {
       done.fail(Failure.notLeader(raft.likelyLeaderOf(VnodeId.ROOT)));

@@ -14,7 +14,7 @@ public sealed interface VnodeCommand {
   @Tag(2)
   record ForGroups(GroupCommand command, int arcVersion) implements VnodeCommand {}
 
-  /** Narrows the arc, and hands the rest over to a child that is pending in this committed map. */
+  /** Narrows the arc, and hands the rest over to a child that is in this committed map. */
   @Tag(3)
   record Split(ClusterMap map, VnodeId child) implements VnodeCommand {}
 

@@ -1,5 +1,7 @@
 package dev.keel.broker.vnode;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.broker.cluster.Membership;
 import dev.keel.broker.limits.RequestWaits;
 import dev.keel.broker.monitoring.StateMetrics;
@@ -11,6 +13,7 @@ import dev.keel.common.Done;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Term;
@@ -58,7 +61,7 @@ public final class VnodeHost {
   private final Map<VnodeId, VnodeLeader> led = new HashMap<>();
   private final Map<VnodeId, VnodeRoleListener> replicas = new LinkedHashMap<>();
 
-  /** The pending children of splits that this disk is to host, but has no state for yet. */
+  /** The children of splits that this disk is to host, but has no state for yet. */
   private final Set<VnodeId> awaitingHandover = new HashSet<>();
 
   private final Deferred takingHandovers;
@@ -82,8 +85,10 @@ public final class VnodeHost {
 
   /** Runs exactly the replicas that the cluster map assigns to this disk. */
   public void host(ClusterMap map) {
+    raft.runOnly(map.replicaSets().keySet());
     awaitingHandover.clear();
-    map.ring().pendingChildren().stream()
+    map.ring().vnodes().stream()
+        .filter(this::mayBeHandedOver)
         .map(Vnode::id)
         .filter(child -> !raft.hasLog(child))
         .forEach(awaitingHandover::add);
@@ -101,9 +106,17 @@ public final class VnodeHost {
     takingHandovers.request();
   }
 
+  private boolean mayBeHandedOver(Vnode vnode) {
+    ReplicaSet replicaSet = vnode.replicaSet();
+    return vnode.parent() != null
+        || (replicaSet.seeded()
+            && replicaSet.recovery() == null
+            && replicaSet.replicas().contains(ReplicaIncarnation.initial(context.self())));
+  }
+
   /**
-   * Starts each pending child from the state that its parent's replica here has handed over. If
-   * pending children could start empty, two empty replicas could elect a leader that had no state.
+   * Starts each child from the state that its parent's replica here has handed over, or empty once
+   * its split is complete and no handover can come any more.
    */
   private void takeHandovers() {
     for (VnodeRoleListener parent : List.copyOf(replicas.values())) {
@@ -119,6 +132,29 @@ public final class VnodeHost {
         start(handover.child(), replicaSet);
       }
     }
+    for (Vnode child :
+        awaitingHandover.isEmpty() ? List.<Vnode>of() : context.router().ring().vnodes()) {
+      if (awaitingHandover.contains(child.id())
+          && child.parent() == null
+          && !isYetToBeSplitOff(child)) {
+        awaitingHandover.remove(child.id());
+        start(child.id(), child.replicaSet());
+      }
+    }
+  }
+
+  /**
+   * A replica here that still has the child's arc is usually just behind. But a late rollback may
+   * have taken the split out of its log, and then it has the later state of that arc.
+   */
+  private boolean isYetToBeSplitOff(Vnode child) {
+    return context.router().ring().possibleAncestorsOf(child).stream()
+        .map(Vnode::id)
+        .anyMatch(
+            id ->
+                awaitingHandover.contains(id)
+                    || (replicas.containsKey(id)
+                        && requireNonNull(replicas.get(id)).state.lastHash() >= child.start()));
   }
 
   /**

@@ -3,9 +3,12 @@ package dev.keel.broker.vnode;
 import dev.keel.broker.raft.api.Leadership;
 import dev.keel.common.Done;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.Request;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -18,6 +21,7 @@ import java.util.Optional;
  */
 final class VnodeSplitter {
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration POLL_PERIOD = Duration.ofSeconds(1);
 
   private final ControlContext context;
   private final VnodeId vnode;
@@ -25,7 +29,7 @@ final class VnodeSplitter {
   private final VnodeState state;
   private final Runnable stopServing;
   private final Runnable serveAgain;
-  private boolean proposing;
+  private boolean busy;
   private boolean resigned;
 
   VnodeSplitter(
@@ -45,21 +49,73 @@ final class VnodeSplitter {
 
   /** Takes the next step that this broker's map calls for, if any. */
   void advance() {
-    if (proposing || resigned) {
+    if (busy || resigned) {
       return;
     }
     ClusterMap map = context.view().get().map();
     SplitHandover handover = state.handover();
+    Vnode successor = state.successor();
+    // Even a child whose split is complete: a late rollback may have taken back only this side.
     Optional<Vnode> ordered =
-        map.ring().pendingChildren().stream()
-            .filter(child -> vnode.equals(child.parent()) && child.start() <= state.lastHash())
-            .findFirst();
+        map.ring()
+            .find(vnode)
+            .flatMap(map.ring()::after)
+            .filter(next -> next.replicaSet().seeded() && next.start() <= state.lastHash());
     if (ordered.isPresent()) {
       stopServing.run();
       propose(new VnodeCommand.Split(map, ordered.get().id()), serveAgain);
     } else if (handover != null && isComplete(handover, map)) {
-      propose(new VnodeCommand.DropHandover(handover.child()), () -> {});
+      dropOnceTaken(handover);
+    } else if (successor != null && map.ring().at(successor.start()).id().equals(vnode)) {
+      reinstate(successor);
     }
+  }
+
+  /** A split that is made a second time is complete in the map before anyone has its handover. */
+  private void dropOnceTaken(SplitHandover handover) {
+    LeaderHint leader = context.router().lastKnown(handover.child());
+    if (!isComplete(handover, handover.map())
+        || (leader != null && leader.term().isAfter(handover.term()))) {
+      propose(new VnodeCommand.DropHandover(handover.child()), () -> {});
+    } else {
+      lookAgainLater();
+    }
+  }
+
+  /**
+   * Nobody serves the successor's arc while the map lacks it. That map may only be out of date,
+   * which the root knows; or this leader may, which the ReadIndex round rules out.
+   */
+  private void reinstate(Vnode successor) {
+    SplitHandover handover = state.handover();
+    Vnode child =
+        handover != null && handover.child().equals(successor.id())
+            ? handover.map().ring().find(successor.id()).orElseThrow()
+            : successor;
+    Callback<Done> thenLookAgain = result -> lookAgainLater();
+    busy = true;
+    leadership.readIndex(
+        thenLookAgain.delegateFailure(
+            term ->
+                context
+                    .router()
+                    .call(
+                        VnodeId.ROOT,
+                        new Request.ReinstateVnode(vnode, child),
+                        POLL_PERIOD,
+                        thenLookAgain)));
+  }
+
+  private void lookAgainLater() {
+    busy = true;
+    context
+        .loop()
+        .schedule(
+            POLL_PERIOD,
+            () -> {
+              busy = false;
+              advance();
+            });
   }
 
   void resign() {
@@ -71,7 +127,7 @@ final class VnodeSplitter {
   }
 
   private void propose(VnodeCommand command, Runnable applied) {
-    proposing = true;
+    busy = true;
     leadership.propose(
         command,
         result -> {
@@ -79,7 +135,7 @@ final class VnodeSplitter {
             return;
           }
           if (result instanceof Result.Ok) {
-            proposing = false;
+            busy = false;
             applied.run();
             advance();
           } else {

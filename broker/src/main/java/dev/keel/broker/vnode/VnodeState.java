@@ -41,7 +41,12 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
 
     /** The handover is without its snapshot, whose chunks come before the pages. */
     @Tag(10)
-    record OfArc(long lastHash, int version, @Nullable SplitHandover handover, int handoverChunks)
+    record OfArc(
+        long lastHash,
+        int version,
+        @Nullable SplitHandover handover,
+        int handoverChunks,
+        @Nullable Vnode successor)
         implements Item {}
 
     /** Stands for the next of the pages of sealed segments, which are chunks of their own. */
@@ -62,7 +67,7 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
   private static final Result<Done> APPLIED = Result.ok(Done.DONE);
   private static final Result<Done> OLD_ARC = Result.failed(Failure.notLeader(null));
 
-  private final Runnable onHandover;
+  private final Runnable onNewArc;
   private final MetadataSettings settings;
   private TopicStateMachine topics;
   private GroupStateMachine groups = new GroupStateMachine();
@@ -70,19 +75,26 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
   /** Where the latest split has ended the arc. Before any split, every ring agrees on the arc. */
   private long lastHash = Long.MAX_VALUE;
 
+  /** The vnode to which a split gave the hashes just beyond the arc, as it was then. */
+  private @Nullable Vnode successor;
+
   private int arcVersion;
   private boolean recovering;
   private @Nullable SplitHandover handover;
 
-  /** {@code onHandover} runs inside Raft, whenever this replica comes by a {@link #handover}. */
-  public VnodeState(MetadataSettings settings, Runnable onHandover) {
+  /** {@code onNewArc} runs inside Raft, whenever the arc or the {@link #handover} is set. */
+  public VnodeState(MetadataSettings settings, Runnable onNewArc) {
     this.settings = settings;
     this.topics = new TopicStateMachine(settings);
-    this.onHandover = onHandover;
+    this.onNewArc = onNewArc;
   }
 
   long lastHash() {
     return lastHash;
+  }
+
+  @Nullable Vnode successor() {
+    return successor;
   }
 
   boolean isRecovering() {
@@ -138,6 +150,8 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
       upper.topics = topics.select(topic -> moves.test(topic.value()), false);
       upper.groups = groups.select(group -> moves.test(group.value()));
       upper.lastHash = lastHash;
+      upper.successor = successor;
+      successor = child.completed();
       topics = topics.select(topic -> !moves.test(topic.value()), true);
       groups = groups.select(group -> !moves.test(group.value()));
       setArc(
@@ -153,6 +167,7 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
     topics.skipCountersTo(floor);
     groups = groups.restart(group -> Ring.hashOf(group.value()) <= end, new Generation(floor));
     setArc(end, arcVersion + 1, null);
+    successor = null;
     recovering = true;
     return APPLIED;
   }
@@ -161,9 +176,7 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
     lastHash = end;
     arcVersion = version;
     handover = pending;
-    if (handover != null) {
-      onHandover.run();
-    }
+    onNewArc.run();
   }
 
   /** Chunks are cut at a fixed size, so that no one topic or group can outgrow a chunk. */
@@ -176,7 +189,8 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
             lastHash,
             arcVersion,
             handover == null ? null : handover.withSnapshot(List.of()),
-            pages.size()));
+            pages.size(),
+            successor));
     if (recovering) {
       items.add(new Item.Recovering());
     }
@@ -217,13 +231,15 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
         case Item.NextPage next -> topics.restore(new TopicSnapshotItem.SealedPage(pages.next()));
         case Item.Recovering mark -> recovering = true;
         case Item.OfGroups(var item) -> groups.restore(item);
-        case Item.OfArc(long end, int version, SplitHandover pending, int chunks) ->
-            setArc(
-                end,
-                version,
-                pending == null
-                    ? null
-                    : pending.withSnapshot(Stream.generate(pages::next).limit(chunks).toList()));
+        case Item.OfArc(long end, int version, SplitHandover pending, int chunks, Vnode next) -> {
+          successor = next;
+          setArc(
+              end,
+              version,
+              pending == null
+                  ? null
+                  : pending.withSnapshot(Stream.generate(pages::next).limit(chunks).toList()));
+        }
       }
     }
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.common.Outcome;
+import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.simulator.World;
@@ -192,5 +193,16 @@ class ElectionTest {
 
   private int leaderships() {
     return cluster.groups.stream().mapToInt(group -> cluster.history(group).leaders().size()).sum();
+  }
+
+  @Test
+  void replicasOfASplitsChildThatMissedItsSeedElectNobody() {
+    RaftCluster children = RaftCluster.of(1);
+    children.replicaSets.replaceAll((id, replicaSet) -> ReplicaSet.ofChild(replicaSet.disks()));
+
+    children.nodes.forEach(children::start);
+    children.world.runFor(ofSeconds(10));
+
+    assertThat(children.allAreLed()).isFalse();
   }
 }

@@ -19,6 +19,11 @@ public record LoggedMove(VnodeId group, ReplicaMove move, List<ReplicaIncarnatio
       }
     }
     return new ReplicaSet(
-        List.copyOf(before), move, move.epoch(), earlier.initialVoters(), earlier.recovery());
+        List.copyOf(before),
+        move,
+        move.epoch(),
+        earlier.initialVoters(),
+        earlier.recovery(),
+        earlier.seeded());
   }
 }

@@ -14,20 +14,31 @@ import org.jspecify.annotations.Nullable;
  * @param epoch of the latest move or recovery, ended or not
  * @param initialVoters the voters with which the group's log begins
  * @param recovery the latest, ended or not
+ * @param seeded whether its log began with a state, as that of a split's child does
  */
 public record ReplicaSet(
     List<ReplicaIncarnation> replicas,
     @Nullable ReplicaMove move,
     long epoch,
     List<DiskId> initialVoters,
-    @Nullable ReplicaRecovery recovery) {
+    @Nullable ReplicaRecovery recovery,
+    boolean seeded) {
   public static ReplicaSet initial(List<DiskId> disks) {
+    return first(disks, false);
+  }
+
+  public static ReplicaSet ofChild(List<DiskId> disks) {
+    return first(disks, true);
+  }
+
+  private static ReplicaSet first(List<DiskId> disks, boolean seeded) {
     return new ReplicaSet(
         disks.stream().map(ReplicaIncarnation::initial).toList(),
         null,
         0,
         List.copyOf(disks),
-        null);
+        null,
+        seeded);
   }
 
   public List<DiskId> disks() {
@@ -59,7 +70,7 @@ public record ReplicaSet(
   }
 
   public ReplicaSet with(ReplicaMove ordered) {
-    return new ReplicaSet(replicas, ordered, ordered.epoch(), initialVoters, recovery);
+    return new ReplicaSet(replicas, ordered, ordered.epoch(), initialVoters, recovery, seeded);
   }
 
   /** The replica set once any move has been made. */
@@ -67,12 +78,12 @@ public record ReplicaSet(
     List<DiskId> out = move == null ? List.of() : move.out();
     List<ReplicaIncarnation> staying =
         hosts().stream().filter(host -> !out.contains(host.disk())).toList();
-    return new ReplicaSet(staying, null, epoch, initialVoters, recovery);
+    return new ReplicaSet(staying, null, epoch, initialVoters, recovery, seeded);
   }
 
   /** The replica set once its move has been undone. */
   public ReplicaSet unmoved() {
-    return new ReplicaSet(replicas, null, epoch, initialVoters, recovery);
+    return new ReplicaSet(replicas, null, epoch, initialVoters, recovery, seeded);
   }
 
   /**
@@ -102,7 +113,7 @@ public record ReplicaSet(
     Term last =
         recovery != null && recovery.term().isAfter(highestKnown) ? recovery.term() : highestKnown;
     var order = new ReplicaRecovery(mapEpoch, List.copyOf(voters), ReplicaRecovery.farAbove(last));
-    return new ReplicaSet(order.voters(), null, mapEpoch, initialVoters, order);
+    return new ReplicaSet(order.voters(), null, mapEpoch, initialVoters, order, seeded);
   }
 
   public ReplicaSet ledBy(DiskId leader) {
@@ -110,6 +121,6 @@ public record ReplicaSet(
         replicas.stream()
             .sorted(Comparator.comparing(replica -> !replica.disk().equals(leader)))
             .toList();
-    return new ReplicaSet(reordered, move, epoch, initialVoters, recovery);
+    return new ReplicaSet(reordered, move, epoch, initialVoters, recovery, seeded);
   }
 }

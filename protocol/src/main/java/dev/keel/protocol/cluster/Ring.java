@@ -46,6 +46,22 @@ public record Ring(List<Vnode> vnodes) {
     return lastHashOf(indexOf(vnode.start()));
   }
 
+  /** The vnode whose arc follows this one's. */
+  public Optional<Vnode> after(Vnode vnode) {
+    int next = indexOf(vnode.start()) + 1;
+    return next < vnodes.size() ? Optional.of(vnodes.get(next)) : Optional.empty();
+  }
+
+  /** The vnodes before this one within the arc of the cluster's first ring that it lies in. */
+  public List<Vnode> possibleAncestorsOf(Vnode vnode) {
+    int index = indexOf(vnode.start());
+    int first = index;
+    while (vnodes.get(first).replicaSet().seeded()) {
+      first--;
+    }
+    return vnodes.subList(first, index);
+  }
+
   /** The children of the splits that are not complete. */
   public List<Vnode> pendingChildren() {
     return vnodes.stream().filter(vnode -> vnode.parent() != null).toList();
@@ -67,15 +83,14 @@ public record Ring(List<Vnode> vnodes) {
     int highestId = vnodes.stream().mapToInt(vnode -> vnode.id().value()).max().orElseThrow();
     var id = new VnodeId(Math.max(highestId + 1, era.firstVnode().value()));
     long start = middleOf(parent.start(), lastHashOf(parent));
+    var fence = new RecoveryFence(parent.fence().count(), List.of());
+    return with(new Vnode(id, start, ReplicaSet.ofChild(replicas), parent.id(), fence));
+  }
+
+  /** The ring in which a new vnode has the rest of the arc that it starts in. */
+  public Ring with(Vnode child) {
     List<Vnode> grown = new ArrayList<>(vnodes);
-    grown.add(
-        indexOf(parent.start()) + 1,
-        new Vnode(
-            id,
-            start,
-            ReplicaSet.initial(replicas),
-            parent.id(),
-            new RecoveryFence(parent.fence().count(), List.of())));
+    grown.add(indexOf(child.start()) + 1, child);
     return new Ring(List.copyOf(grown));
   }
 
@@ -83,12 +98,7 @@ public record Ring(List<Vnode> vnodes) {
   public Ring withSplitsCompleted(Set<VnodeId> children) {
     return new Ring(
         vnodes.stream()
-            .map(
-                vnode ->
-                    children.contains(vnode.id())
-                        ? new Vnode(
-                            vnode.id(), vnode.start(), vnode.replicaSet(), null, vnode.fence())
-                        : vnode)
+            .map(vnode -> children.contains(vnode.id()) ? vnode.completed() : vnode)
             .toList());
   }
 

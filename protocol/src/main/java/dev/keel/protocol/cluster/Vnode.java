@@ -26,6 +26,11 @@ public record Vnode(
     return replicaSet.recovery() == null ? 0 : replicaSet.recovery().epoch();
   }
 
+  /** This child, once its split is complete. */
+  public Vnode completed() {
+    return new Vnode(id, start, replicaSet, null, fence);
+  }
+
   public Vnode with(ReplicaSet changed) {
     return new Vnode(id, start, changed, parent, fence);
   }

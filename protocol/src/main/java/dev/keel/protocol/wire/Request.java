@@ -12,6 +12,7 @@ import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.RootRecoveryPlan;
 import dev.keel.protocol.cluster.RootStatus;
 import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cluster.VnodeRecoveryPlan;
 import dev.keel.protocol.codec.Codec;
@@ -35,6 +36,7 @@ public sealed interface Request<R>
         Request.MoveReplica,
         Request.InspectRoot,
         Request.SplitVnode,
+        Request.ReinstateVnode,
         Request.RecoverRoot,
         Request.SurveyRoot,
         Request.RecoverVnode,
@@ -91,6 +93,13 @@ public sealed interface Request<R>
    */
   @Tag(10)
   record SplitVnode(VnodeId vnode, long lastHash) implements Request<Done> {}
+
+  /**
+   * From a vnode's leader to the root's: a late rollback has taken a split out of the map, and left
+   * it in the vnode's log. Nothing changes unless the ring gives that vnode the child's arc.
+   */
+  @Tag(11)
+  record ReinstateVnode(VnodeId parent, Vnode child) implements Request<Done>, BetweenBrokers {}
 
   /**
    * Asks any broker to recover a root that has no leader, or without {@code acceptLoss}, only to

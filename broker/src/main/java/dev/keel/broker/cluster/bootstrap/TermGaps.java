@@ -12,10 +12,12 @@ import java.util.random.RandomGenerator;
  * Raft takes their logs for equal; and higher ones, or the old history wins when it returns.
  *
  * <p>The history that was taken back may have had such starts too. So a gap is random, and is much
- * longer on a machine that does not know the disk, where a restore is likelier.
+ * longer on a machine that does not know the disk, where a restore is likelier. All groups skip
+ * alike, so that the same history wins in each.
  */
 public final class TermGaps {
-  private static final int SHORTEST = 128;
+  public static final int SHORTEST = 128;
+
   private static final int SHORT_SPREAD = 1024;
 
   /** A recovery's gap is 64 of the longest, since it must pass terms that it has not heard of. */
@@ -24,6 +26,7 @@ public final class TermGaps {
   private final Predicate<DiskId> isAbsent;
   private final boolean isKnownToMachine;
   private final RandomGenerator random;
+  private int gap;
 
   public TermGaps(Predicate<DiskId> isAbsent, boolean isKnownToMachine, RandomGenerator random) {
     this.isAbsent = isAbsent;
@@ -36,8 +39,12 @@ public final class TermGaps {
     if (group.hosts().stream().noneMatch(host -> isAbsent.test(host.disk()))) {
       return 0;
     }
-    return isKnownToMachine
-        ? SHORTEST + random.nextInt(SHORT_SPREAD)
-        : LONG_SPREAD + random.nextInt(LONG_SPREAD);
+    if (gap == 0) {
+      gap =
+          isKnownToMachine
+              ? SHORTEST + random.nextInt(SHORT_SPREAD)
+              : LONG_SPREAD + random.nextInt(LONG_SPREAD);
+    }
+    return gap;
   }
 }

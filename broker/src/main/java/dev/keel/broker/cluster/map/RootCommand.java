@@ -34,6 +34,13 @@ public sealed interface RootCommand {
   @Tag(3)
   record ReplaceMap(ClusterMap next) implements RootCommand {}
 
+  /**
+   * Raises the epoch in proportion to the terms since the last such command. If a late rollback has
+   * forked the root's log, the branch with the later terms wins, and so its map wins too.
+   */
+  @Tag(5)
+  record SkipEpochs() implements RootCommand {}
+
   /** Raises the feature level to at least {@code level}, if every serving broker can speak that. */
   @Tag(10)
   record RaiseFeatureLevel(int level) implements RootCommand {}

@@ -9,6 +9,7 @@ import dev.keel.protocol.access.AccessList;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Era;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.ZoneRule;
 import dev.keel.protocol.codec.Codec;
@@ -26,10 +27,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state of the root group: the cluster's map and its access tokens. */
 public final class RootState implements StateMachine<RootCommand, ClusterMap> {
-  record Snapshot(@Nullable ClusterMap map, Map<DiskId, Long> removals) {}
+  record Snapshot(@Nullable ClusterMap map, Map<DiskId, Long> removals, long termOfLastSkip) {}
 
   /** More than a cluster has brokers, so only a process that was away for years is forgotten. */
   private static final int MAX_REMOVALS = 2048;
+
+  /** So the shortest gap in terms outweighs 4,096 changes of the map. */
+  private static final int EPOCHS_PER_TERM = 32;
+
+  /** Skips use half of an era's epochs, so changes can never run out of them. */
+  private static final long ROOM_FOR_SKIPS = 1L << 31;
 
   private static final Failure REMOVED =
       Failure.refused(
@@ -50,6 +57,7 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
 
   private @Nullable ClusterMap map;
   private AccessList tokens = AccessList.EMPTY;
+  private long termOfLastSkip;
 
   public RootState(Runnable onTokensChanged) {
     this.onTokensChanged = onTokensChanged;
@@ -61,6 +69,11 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
 
   public @Nullable ClusterMap map() {
     return map;
+  }
+
+  /** How many terms a {@link RootCommand.SkipEpochs} would account for. */
+  public long termsSinceLastSkip(Term term) {
+    return term.value() - termOfLastSkip;
   }
 
   /** Whether this root itself took the disk off the roster, and so knows why. */
@@ -84,8 +97,11 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
       case RootCommand.RevokeToken(var request) ->
           AccessListRules.revoke(tokens, request).map(this::setTokens);
       case RootCommand.MergeTokens(var update) -> Result.ok(setTokens(tokens.merge(update)));
-      case RootCommand.Recover(var recovered, var list) ->
-          setMap(recovered).map(same -> setTokens(list));
+      case RootCommand.Recover(var recovered, var list) -> {
+        termOfLastSkip = term.value();
+        yield setMap(recovered).map(same -> setTokens(list));
+      }
+      case RootCommand.SkipEpochs skip -> skipEpochs(initializedMap(), term);
       case RootCommand.ReplaceMap(var next) ->
           next.epoch() == initializedMap().epoch() + 1
               ? replaceMap(initializedMap(), next)
@@ -95,6 +111,15 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
 
   private ClusterMap initializedMap() {
     return requireNonNull(map, "The root is begun before all else.");
+  }
+
+  private Result<ClusterMap> skipEpochs(ClusterMap old, Term term) {
+    long epoch =
+        Math.min(
+            old.epoch() + EPOCHS_PER_TERM * termsSinceLastSkip(term),
+            Era.of(old.epoch()).firstEpoch() + ROOM_FOR_SKIPS);
+    termOfLastSkip = term.value();
+    return setMap(old.inEpoch(Math.max(old.epoch(), epoch)));
   }
 
   private Result<ClusterMap> replaceMap(ClusterMap old, ClusterMap next) {
@@ -200,7 +225,8 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
 
   @Override
   public List<Bytes> snapshot() {
-    List<Bytes> chunks = new ArrayList<>(List.of(CODEC.encode(new Snapshot(map, removals))));
+    List<Bytes> chunks =
+        new ArrayList<>(List.of(CODEC.encode(new Snapshot(map, removals, termOfLastSkip))));
     for (long after = 0; after < tokens.created(); ) {
       AccessList.Update page = tokens.pageAfter(after);
       chunks.add(TOKEN_PAGES.encode(page));
@@ -213,6 +239,7 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
   public void restore(List<Bytes> snapshot) {
     Snapshot saved = CODEC.decode(snapshot.getFirst());
     map = saved.map();
+    termOfLastSkip = saved.termOfLastSkip();
     removals.clear();
     removals.putAll(saved.removals());
     tokens = AccessList.EMPTY;

@@ -54,7 +54,9 @@ public sealed interface RaftLogRecord {
   @Tag(5)
   record Truncated(long firstIndex) implements RaftLogRecord {}
 
-  /** An earlier log had diverged from that of the leader of {@code leaderTerm}, and is gone. */
+  /**
+   * An earlier log had diverged, and is gone. One that ends in {@code term} or later outranks it.
+   */
   @Tag(7)
-  record Discarded(int leaderTerm) implements RaftLogRecord {}
+  record Discarded(int term) implements RaftLogRecord {}
 }

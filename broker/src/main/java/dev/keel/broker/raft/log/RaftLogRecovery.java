@@ -39,7 +39,7 @@ public final class RaftLogRecovery {
             check(owner.equals(replicaSetView.self()), "a Raft log has one owner");
         case TermAndVote latest -> termAndVote = latest;
         case Snapshot stored -> snapshot = stored;
-        case RaftLogRecord.Discarded(int leaderTerm) -> discardedFor = leaderTerm;
+        case RaftLogRecord.Discarded(int term) -> discardedFor = term;
         case Entry entry -> append(entry);
         case Truncated(long firstIndex) -> entries.removeIf(entry -> entry.index() >= firstIndex);
       }
@@ -59,7 +59,7 @@ public final class RaftLogRecovery {
     return new Term(termAndVote.term());
   }
 
-  /** The term of the leader to which an earlier log gave way, or zero. */
+  /** The least term that outranks an earlier log which was discarded, or zero. */
   public int discardedFor() {
     return discardedFor;
   }

@@ -1,6 +1,7 @@
 package dev.keel.broker.raft.node;
 
 import dev.keel.broker.raft.log.RaftLogRecord;
+import dev.keel.broker.raft.log.RaftLogRecovery;
 import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
@@ -16,12 +17,13 @@ import org.jspecify.annotations.Nullable;
 public final class DivergenceCheck {
   private final MicroRaftNode node;
   private final ReplicaIncarnation self;
-  private final int discardedFor;
+  private final int leastElectableTerm;
 
-  public DivergenceCheck(MicroRaftNode node, ReplicaIncarnation self, int discardedFor) {
+  public DivergenceCheck(MicroRaftNode node, RaftLogRecovery log) {
     this.node = node;
-    this.self = self;
-    this.discardedFor = discardedFor;
+    this.self = log.replicaSetView().self();
+    this.leastElectableTerm =
+        Math.max(log.discardedFor(), log.replicaSetView().replicaSet().seeded() ? 1 : 0);
   }
 
   /**
@@ -29,31 +31,44 @@ public final class DivergenceCheck {
    * Raft then truncates the rest as usual. If the snapshot is wrong too, the whole log goes.
    */
   public @Nullable List<Bytes> logToRestartFrom(RaftRpc message) {
-    if (!(message instanceof RaftRpc.AppendEntries append)
-        || append.term() < node.term().value()
-        || !contradictsApplied(append)) {
+    return switch (message) {
+      case RaftRpc.AppendEntries append when contradictsApplied(append) ->
+          logToFollow(append.term());
+      // MicroRaft acknowledges a snapshot that ends at or before its commit index, and ignores it.
+      case RaftRpc.InstallSnapshot snapshot
+          when contradictsApplied(snapshot.lastIndex(), snapshot.lastTerm()) ->
+          logToFollow(snapshot.term());
+      default -> null;
+    };
+  }
+
+  private @Nullable List<Bytes> logToFollow(int leaderTerm) {
+    if (leaderTerm < node.term().value()) {
       return null;
     }
     if (node.commitIndex() > node.snapshot().getIndex()) {
       return node.saveLog();
     }
+    // Not simply the leader's term: it may be the rolled-back disk, and the only one to have that.
+    int beyondOwnLog = Math.max(leastElectableTerm, node.lastEntry().getTerm() + 1);
     // A new term makes the leader forget how much of the log it had matched.
     return Stream.of(
             new RaftLogRecord.Opened(self),
-            new RaftLogRecord.TermAndVote(append.term() + 1, null),
-            new RaftLogRecord.Discarded(append.term()))
+            new RaftLogRecord.TermAndVote(leaderTerm + 1, null),
+            new RaftLogRecord.Discarded(Math.min(leaderTerm, beyondOwnLog)))
         .map(RaftLogRecord.CODEC::encode)
         .toList();
   }
 
   /**
-   * A replica that has discarded its log elects nobody, not even itself, that lacks what it gave
-   * way to. Otherwise two such replicas could elect an empty log.
+   * A replica that has discarded its log elects nobody, not even itself, that would have lost to
+   * that log. Otherwise two such replicas could elect an empty log. So could two replicas of a
+   * split's child, if one had missed the split and a rollback had taken it from the other.
    */
   public boolean allows(RaftRpc message) {
     return switch (message) {
-      case RaftRpc.RequestPreVote request -> request.lastTerm() >= discardedFor;
-      case RaftRpc.RequestVote request -> request.lastTerm() >= discardedFor;
+      case RaftRpc.RequestPreVote request -> request.lastTerm() >= leastElectableTerm;
+      case RaftRpc.RequestVote request -> request.lastTerm() >= leastElectableTerm;
       default -> true;
     };
   }

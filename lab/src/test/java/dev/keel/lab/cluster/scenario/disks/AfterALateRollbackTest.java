@@ -76,7 +76,6 @@ class AfterALateRollbackTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 230, with = "acknowledged")
   void laterRecordsAreKeptThoughASplitWasTakenBack() {
     List<String> topics = List.of("t0", "t1", "t2", "t3");
     topics.forEach(cluster::createTopic);
@@ -90,7 +89,19 @@ class AfterALateRollbackTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 238, with = "does not answer")
+  void thatSplitCanBeMadeAgain() {
+    List<String> topics = List.of("t0", "t1", "t2", "t3");
+    topics.forEach(cluster::createTopic);
+    takeBack(this::splitVnode, () -> topics.forEach(topic -> cluster.publish(topic, "a2")));
+
+    splitVnode();
+
+    topics.forEach(
+        topic -> assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a2"));
+    assertThat(status().view().map().ring().vnodes()).hasSize(2);
+  }
+
+  @Test
   void aLongerRetentionKeepsRecordsThoughASplitWasTakenBack() {
     List<String> topics = List.of("t0", "t1", "t2", "t3");
     for (String topic : topics) {

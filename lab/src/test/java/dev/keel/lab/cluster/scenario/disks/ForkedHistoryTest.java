@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.Start;
 import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
@@ -15,6 +16,7 @@ import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -82,6 +84,35 @@ class ForkedHistoryTest {
       assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).isEqualTo(kept);
       each.start();
     }
+  }
+
+  /** The second history has fewer and larger entries, so its snapshot ends within the first. */
+  @Test
+  void aWitnessThatIsSentASnapshotOfTheOtherHistoryCatchesUp() {
+    cluster.createTopic(TOPIC);
+    SimBroker witness = cluster.leaderFor(TOPIC);
+    SimBroker nextLeader = cluster.othersThan(witness).getFirst();
+    SimBroker restored = cluster.othersThan(witness).getLast();
+    nextLeader.machine().kill();
+    cluster.runFor(WHILE);
+    Drive.Copy backup = restored.machine().drive().copy();
+    for (int days = 1; days <= 24; days++) {
+      long millis = Duration.ofDays(days).toMillis();
+      cluster.await(cluster.admin().alterTopic(TOPIC, old -> old.withRetention(millis, 0)));
+    }
+    cluster.isolate(witness);
+    restored.machine().drive().restore(backup);
+    restored.start();
+    nextLeader.start();
+    cluster.runFor(WHILE);
+    for (int i = 0; i < 6; i++) {
+      cluster.createTopic("t" + i, TopicSettings.DEFAULT.withMinRanges(64));
+    }
+
+    cluster.world().heal();
+    cluster.runUntil(() -> restored.timesQuarantined() == 1);
+
+    cluster.createTopic("departures");
   }
 
   enum Absence {
