@@ -31,7 +31,7 @@ The other choice was tried: with every start waiting for the whole roster, 22 of
 Acknowledging only once a third broker has the watermark would stop three brokers whenever one is down. Putting the records back when A returns would break their keys' order.
 
 What could be done is done: a start waits for every peer that seems alive, [no position](98-late-rollback-reuses-positions.md) or [segment's number](180-witness-of-a-rollback-crashes.md) is used twice, and the records are kept and listed as an orphaned tail once the witness returns, unless their topic's creation was taken back too: no vnode remembers a deleted topic, so its copies look the same, and are discarded.
-The replicas of a Raft group then [settle on one history](217-diverged-replicas.md). So does [the map](230-map-taken-back.md). [Retention](229-retention-taken-back.md) and [moves of replicas](248-move-taken-back.md) that were taken back leave more behind.
+The replicas of a Raft group then [settle on one history](217-diverged-replicas.md). So does [the map](230-map-taken-back.md), and [deletions are undone](229-retention-taken-back.md). [Moves of replicas](248-move-taken-back.md) that were taken back leave more behind.
 
 **Test:** `CopiedDirectoryTest`, for files and for a volume, `CopiedDirectoryAmongManyTest`, `DirectoryStampTest` and `RolledBackRaftEntryTest`. For a whole machine, `LateRollbackTest.theLogKeepsThoseRecords` is expected to fail, and so is `AfterALateRollbackTest.theRecordsOfATopicWhoseCreationWasTakenBackAreListed`. `RolledBackDiskTest` is its control, with the witness up.
 

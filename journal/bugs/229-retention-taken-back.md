@@ -5,10 +5,13 @@
 **Found by:** a tester of the fixes of 109 and 180, by reading.
 
 **Cause:** retention has a replica delete all of a topic's segments below a number, for good. Each new leader [skips a random count of numbers](180-witness-of-a-rollback-crashes.md), so the second history's can lie below the witness's limit. It then takes them for deleted.
+If the deletion of the whole topic was taken back, it did so with all of them.
 
-**Open:** lowering the limit would revive the catalog's rows of segments whose data is gone. Numbers that rise with the term would avoid it, but leave too few bits for the chance that 180 relies on. Neither was built.
-The status shows it. Starting the witness with an empty directory should end it, and so should enough changes of leader, for later segments; neither was tried.
+**Fix:** a broker that is asked to take, complete or read a copy that it has deleted asks the vnodes whether they still count on it (`DeletionCheck`). In one history that is never so.
+If one does, it has the broker complete all its copies of that topic, and the broker makes its deleted copies empty ones (`Undeletions`). They have new version numbers, so no old row or record comes back, and those that have been opened stay fenced.
 
-**Test:** `AfterALateRollbackTest.aTopicWhoseRetentionWasTakenBackHasThreeReplicasAgain` is expected to fail.
+**Left:** until such a request comes, the status counts a copy that the witness had completed and then deleted. The rebuilding of the restored disk mostly brings one.
 
-**Cost:** none, since no fix is in the code.
+**Test:** `AfterALateRollbackTest`, for retention and for a topic's deletion, and `CatalogFileTest.undeletedCopiesAreEmptyAndCanBeFilledAgain`.
+
+**Cost:** a late request for a deleted copy makes a broker ask every vnode, at most once in 5 s. Format: one more kind of change in the journal, and a new version of the checkpoint, so older directories are refused. Protocol: one request.

@@ -8,6 +8,7 @@ import dev.keel.storage.catalog.CatalogFileSet;
 import dev.keel.storage.catalog.CopyVersion;
 import dev.keel.storage.catalog.SegmentCatalog;
 import dev.keel.storage.catalog.SegmentCopy;
+import dev.keel.storage.catalog.Undeletions;
 import dev.keel.storage.sorted.SortedFileSetReader;
 import java.util.List;
 import java.util.Map;
@@ -58,9 +59,10 @@ final class CatalogLoader {
       BiConsumer<CopyVersion, Result<T>> done,
       Callback<?> failed) {
     CatalogFileSet files = catalog.files();
+    Undeletions undeletions = catalog.undeletionsOf(segment.topic());
     readThreadPool.search(
         reader -> {
-          SegmentCopy row = files.find(segment);
+          SegmentCopy row = undeletions.resolve(files.find(segment));
           return Optional.of(Map.entry(row, search.apply(row.current(), reader)));
         },
         failed.<Map.Entry<SegmentCopy, Result<T>>>delegateFailure(

@@ -127,6 +127,11 @@ final class JournalledSegmentStore implements SegmentStore {
     applyAndJournal(new SegmentChange.DeleteBelow(lowestKept));
   }
 
+  @Override
+  public void undelete(SegmentId firstUnfenced) {
+    applyAndJournal(new SegmentChange.Undelete(firstUnfenced));
+  }
+
   /** Starts an empty version, as damage does, and drops the old one at once. */
   @Override
   public void discard(SegmentId segment) {

@@ -107,6 +107,12 @@ public interface SegmentStore {
   void deleteBelow(SegmentId lowestKept);
 
   /**
+   * Lets a topic's deleted copies be filled again. They are empty, and those with a lower number
+   * than {@code firstUnfenced} stay fenced.
+   */
+  void undelete(SegmentId firstUnfenced);
+
+  /**
    * Fences a sealed segment and drops its copy's records. Unlike a deleted copy, it may be filled
    * again.
    */

@@ -101,6 +101,27 @@ class CatalogFileTest {
   }
 
   @Test
+  void undeletedCopiesAreEmptyAndCanBeFilledAgain() {
+    SegmentId alone = segment(1, 300);
+    fixture.segments().deleteBelow(segment(1, 100));
+    fixture.segments().delete(alone);
+    written.replaceAll(
+        (id, batches) -> id.number() < 100 || id.equals(alone) ? List.of() : batches);
+
+    fixture.segments().undelete(segment(1, 50));
+    fixture.flush();
+    assertAllReadAfterARestart();
+    assertThat(fixture.segments().isFenced(segment(1, 49))).isTrue();
+    assertThat(fixture.segments().isFenced(segment(1, 50))).isFalse();
+
+    complete(0, 20);
+    complete(300, 301);
+    fixture.segments().undelete(segment(1, 50));
+    complete(COPIES, COPIES + 30);
+    assertAllReadAfterARestart();
+  }
+
+  @Test
   void aCopyThatIsOnlyARowIsFoundDamagedAndRepaired() {
     String file = fixture.flipBitOf(fixture.readOn(OLD, 0).getFirst().records(), FileKind.SORTED);
     fixture.idle();

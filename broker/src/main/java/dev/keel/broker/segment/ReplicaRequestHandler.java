@@ -41,6 +41,7 @@ public final class ReplicaRequestHandler {
   private final CopyFetcher copyFetcher;
   private final Backfill backfill;
   private final RepairReadQueue repairReadQueue;
+  private final DeletionCheck deletionCheck;
 
   public ReplicaRequestHandler(DataContext context, SegmentWriters writers, BootHistory boots) {
     this.boots = boots;
@@ -50,6 +51,7 @@ public final class ReplicaRequestHandler {
     this.copyFetcher = new CopyFetcher(context, writers.admission());
     this.backfill = new Backfill(context.loop(), copyFetcher);
     this.repairReadQueue = new RepairReadQueue(context);
+    this.deletionCheck = new DeletionCheck(context);
   }
 
   public void replicate(Replicate request, Callback<Replicate.Rejections> done) {
@@ -74,6 +76,7 @@ public final class ReplicaRequestHandler {
       if (fenced
           || !copyFetcher.extend(
               append.segment(), append.start(), append.batches(), append.descriptor())) {
+        deletionCheck.onWanted(append.segment());
         rejections.put(
             i,
             new Replicate.Rejection(fenced, Math.max(append.start(), store.end(append.segment()))));
@@ -112,6 +115,7 @@ public final class ReplicaRequestHandler {
 
   public void fillCopy(FillCopy request, Callback<Done> done) {
     fence(request.segment().id());
+    deletionCheck.onWanted(request.segment().id());
     copyFetcher.fillNow(
         target(request.segment(), request.end(), List.of(request.source())),
         done.delegateFailure(full -> flushThen(done)));
@@ -123,6 +127,7 @@ public final class ReplicaRequestHandler {
    */
   public void completeCopy(CompleteCopy request, Callback<Done> done) {
     fence(request.id());
+    deletionCheck.onWanted(request.id());
     backfill.fill(
         new CopyFetcher.Target(request.id(), request.start(), request.end(), request.replicas()),
         done.delegateFailure(
@@ -173,7 +178,16 @@ public final class ReplicaRequestHandler {
   }
 
   public void readCopy(ReadCopy request, Callback<ReadCopy.Batches> done) {
-    repairReadQueue.submit(request, done);
+    repairReadQueue.submit(
+        request,
+        Callback.of(
+            done::ok,
+            failure -> {
+              if (failure.code() == ErrorCode.MOVED) {
+                deletionCheck.onWanted(request.segment());
+              }
+              done.fail(failure);
+            }));
   }
 
   public void seek(Seek request, Callback<Seek.Found> done) {
@@ -212,6 +226,7 @@ public final class ReplicaRequestHandler {
   private void fence(SegmentId segment) {
     writers.abandon(segment);
     store.fence(segment);
+    deletionCheck.onFence(segment);
   }
 
   private static CopyFetcher.Target target(Segment segment, long end, List<DiskId> sources) {

@@ -10,6 +10,7 @@ import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.leader.TopicLeader;
 import dev.keel.broker.topic.locate.FanOut;
 import dev.keel.broker.topic.repair.ReplicationStatus;
+import dev.keel.broker.topic.repair.TakenBackDeletions;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicStateMachine;
 import dev.keel.common.Done;
@@ -79,6 +80,7 @@ final class VnodeLeader {
   private final Leadership<VnodeCommand, Done> leadership;
   private final TopicStateMachine topics;
   private final GroupStateMachine groups;
+  private final TopicContext topicContext;
   private final TopicLeader topicLeader;
   private final Coordinator coordinator;
   private final HistoryBudget history;
@@ -105,19 +107,18 @@ final class VnodeLeader {
     this.skips = new SkipBudget(context.loop()::nanoTime, topics, this::historyBudgetBytes);
     this.lastHash = state.lastHash();
     int arcVersion = state.arcVersion();
-    this.topicLeader =
-        new TopicLeader(
-            new TopicContext(
-                context.loop(),
-                context.self(),
-                vnode,
-                new LeadershipView<>(command -> new VnodeCommand.ForTopics(command, arcVersion)),
-                topics,
-                context.replicas(),
-                context.retries(),
-                context.events(),
-                context.view()),
-            context.endSigner());
+    this.topicContext =
+        new TopicContext(
+            context.loop(),
+            context.self(),
+            vnode,
+            new LeadershipView<>(command -> new VnodeCommand.ForTopics(command, arcVersion)),
+            topics,
+            context.replicas(),
+            context.retries(),
+            context.events(),
+            context.view());
+    this.topicLeader = new TopicLeader(topicContext, context.endSigner());
     this.coordinator =
         new Coordinator(
             context.loop(),
@@ -222,6 +223,8 @@ final class VnodeLeader {
       case RevokePermits revoke -> topicLeader.revoke(revoke, revoke.replyTo(done));
       case VnodeRequest.FindNeededCopies find ->
           topicLeader.findNeededCopies(find, find.replyTo(done));
+      case VnodeRequest.CheckDeletions check ->
+          TakenBackDeletions.find(topicContext, check, check.replyTo(done));
       case ReportDamage report -> topicLeader.reportDamage(report, report.replyTo(done));
       case ReportLoad report -> {
         topicLeader.reportLoad(report.loads());

@@ -157,4 +157,15 @@ public sealed interface VnodeRequest<R> extends Request<R>
     public record Needed(
         List<SegmentId> segments, List<TopicId> owned, List<SegmentId> neverOpened) {}
   }
+
+  /**
+   * Asks whether this vnode still takes a broker for a replica of segments that it has deleted. If
+   * so, the broker is given the task of completing all its copies of their topics.
+   */
+  @Tag(431)
+  record CheckDeletions(VnodeId vnode, long lastHash, DiskId holder, List<SegmentId> deleted)
+      implements ById<CheckDeletions.TakenBack>, BetweenBrokers {
+    /** For each topic of which that is so, the number of a segment that it has yet to open. */
+    public record TakenBack(List<SegmentId> unopened) {}
+  }
 }

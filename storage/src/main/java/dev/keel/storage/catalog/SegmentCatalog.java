@@ -35,7 +35,7 @@ import java.util.stream.Stream;
  */
 public final class SegmentCatalog {
 
-  private static final SegmentCopy DELETED = tombstone(0, 0);
+  private static final SegmentCopy DELETED = tombstone(0, 0, 0);
 
   static final SegmentId FIRST_SEGMENT = new SegmentId(new TopicId(Long.MIN_VALUE), Long.MIN_VALUE);
   static final SegmentId LAST_SEGMENT = new SegmentId(new TopicId(Long.MAX_VALUE), Long.MAX_VALUE);
@@ -49,6 +49,7 @@ public final class SegmentCatalog {
   }
 
   private final Map<TopicId, Topic> topics = new LinkedHashMap<>();
+  private final Map<TopicId, Undeletions> undeletions = new LinkedHashMap<>();
   private final CopyTable recent = new CopyTable();
   private final AppendCounter counter;
   private final int cachedRows;
@@ -69,13 +70,17 @@ public final class SegmentCatalog {
   /** A segment's copy, which is empty if there is none. */
   public SegmentCopy copy(SegmentId segment) {
     SegmentCopy copy = recent.find(segment);
-    if (copy != null) {
-      return copy;
-    }
-    if (segment.number() < lowestKept(segment.topic().value())) {
+    if (copy == null && segment.number() < lowestKept(segment.topic().value())) {
       return DELETED;
     }
-    return rows.find(segment);
+    return undeletionsOf(segment.topic()).resolve(copy != null ? copy : rows.find(segment));
+  }
+
+  /** Whoever reads a row from the {@link #files} must have these resolve it. */
+  public Undeletions undeletionsOf(TopicId topic) {
+    return undeletions.isEmpty()
+        ? Undeletions.NONE
+        : undeletions.getOrDefault(topic, Undeletions.NONE);
   }
 
   public boolean isEmpty() {
@@ -156,6 +161,7 @@ public final class SegmentCatalog {
       files()
           .rowsOf(below.topic(), lowestKept(below.topic().value()), below.number())
           .filter(row -> recent.find(row.segment()) == null)
+          .map(undeletionsOf(below.topic())::resolve)
           .forEach(row -> onDead.accept(row.current()));
     }
     var unused = applyToRecent(change, onDead);
@@ -181,6 +187,7 @@ public final class SegmentCatalog {
       case SegmentChange.Describe(var segment, var descriptor) -> describe(segment, descriptor);
       case SegmentChange.Damaged(var segment) -> startNewVersion(segment, onDead);
       case SegmentChange.DeleteBelow(var lowestKept) -> deleteBelow(lowestKept, onDead);
+      case SegmentChange.Undelete(var firstUnfenced) -> undelete(firstUnfenced);
     };
   }
 
@@ -213,7 +220,11 @@ public final class SegmentCatalog {
     if (copyState == CopyState.DELETED) {
       copy.versions().forEach(onDead);
       recent.remove(segment);
-      add(tombstone(segment.topic().value(), segment.number()));
+      add(
+          tombstone(
+              segment.topic().value(),
+              segment.number(),
+              undeletionsOf(segment.topic()).firstVersion()));
     } else {
       recentCopy(segment).advance(copyState);
     }
@@ -239,6 +250,13 @@ public final class SegmentCatalog {
     return true;
   }
 
+  private boolean undelete(SegmentId firstUnfenced) {
+    TopicId id = firstUnfenced.topic();
+    undeletions.put(id, undeletionsOf(id).and(lowestKept(id.value()), firstUnfenced.number()));
+    topic(id).lowestKept = Long.MIN_VALUE;
+    return true;
+  }
+
   private static Stream<CopyVersionId> touchedVersions(SegmentCopy copy, UnreadableSpan span) {
     return copy.versions()
         .filter(version -> span.mayTouch(copy.segment(), version))
@@ -253,9 +271,11 @@ public final class SegmentCatalog {
 
   /** The object of a copy that is not deleted. It is made from the copy's row, if there is one. */
   private SegmentCopy recentCopy(SegmentId segment) {
-    SegmentCopy copy = recent.find(segment);
-    if (copy == null) {
-      copy = rows.take(segment);
+    SegmentCopy found = recent.find(segment);
+    SegmentCopy copy =
+        undeletionsOf(segment.topic()).resolve(found != null ? found : rows.take(segment));
+    if (!copy.equals(found)) {
+      recent.remove(segment);
       add(copy);
     }
     return copy;
@@ -270,8 +290,8 @@ public final class SegmentCatalog {
     return topics.computeIfAbsent(id, absent -> new Topic());
   }
 
-  private static SegmentCopy tombstone(long topic, long number) {
-    SegmentCopy copy = new SegmentCopy(topic, number);
+  private static SegmentCopy tombstone(long topic, long number, int version) {
+    SegmentCopy copy = new SegmentCopy(topic, number, version);
     copy.advance(CopyState.DELETED);
     return copy;
   }
@@ -291,6 +311,12 @@ public final class SegmentCatalog {
                 copy.put(out);
               });
         });
+    out.putInt(undeletions.size());
+    undeletions.forEach(
+        (id, times) -> {
+          out.putLong(id.value());
+          times.put(out);
+        });
   }
 
   public static SegmentCatalog get(ByteBuffer in, long gapBytes, int cachedRows) {
@@ -302,6 +328,9 @@ public final class SegmentCatalog {
       for (int copiesLeft = in.getInt(); copiesLeft > 0; copiesLeft--) {
         catalog.add(SegmentCopy.get(topic, in.getLong(), in));
       }
+    }
+    for (int left = in.getInt(); left > 0; left--) {
+      catalog.undeletions.put(new TopicId(in.getLong()), Undeletions.get(in));
     }
     return catalog;
   }

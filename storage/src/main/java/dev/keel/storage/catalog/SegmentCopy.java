@@ -35,13 +35,18 @@ public final class SegmentCopy {
 
   private final LastSequences lastSequences = new LastSequences();
   private CopyState copyState = CopyState.OPEN;
-  private CopyVersion current = new CopyVersion(0);
+  private CopyVersion current;
   private @Nullable CopyVersion damagedVersion;
   private Bytes descriptor = Bytes.EMPTY;
 
   SegmentCopy(long topic, long number) {
+    this(topic, number, 0);
+  }
+
+  SegmentCopy(long topic, long number, int version) {
     this.topic = topic;
     this.number = number;
+    this.current = new CopyVersion(version);
   }
 
   public CopyState copyState() {

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 public enum FileKind {
   JOURNAL("journal", 0x4b4a4e4c, 8),
   SORTED("sorted", 0x4b535254, 5),
-  CHECKPOINT("checkpoint", 0x4b43504b, 8),
+  CHECKPOINT("checkpoint", 0x4b43504b, 9),
   CATALOG("catalog", 0x4b434154, 3);
 
   public static final int HEADER_BYTES = 20;

@@ -47,6 +47,7 @@ public final class ChangeEncoder {
       case SegmentChange.Describe describe -> {}
       case SegmentChange.Damaged damaged -> {}
       case SegmentChange.DeleteBelow below -> deletes = true;
+      case SegmentChange.Undelete undelete -> {}
     }
   }
 

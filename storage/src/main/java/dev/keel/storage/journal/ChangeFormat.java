@@ -14,6 +14,7 @@ public final class ChangeFormat {
   private static final byte DELETE_BELOW = 4;
   private static final byte DAMAGED = 5;
   private static final byte DESCRIBE = 6;
+  private static final byte UNDELETE = 7;
 
   private ChangeFormat() {}
 
@@ -27,6 +28,7 @@ public final class ChangeFormat {
           begin(out, DESCRIBE, describe.segment()).putInt(describe.descriptor().length());
       case SegmentChange.Damaged damaged -> begin(out, DAMAGED, damaged.segment());
       case SegmentChange.DeleteBelow below -> begin(out, DELETE_BELOW, below.segment());
+      case SegmentChange.Undelete undelete -> begin(out, UNDELETE, undelete.segment());
     }
   }
 
@@ -40,6 +42,7 @@ public final class ChangeFormat {
       case DESCRIBE -> new SegmentChange.Describe(segment, SizedBytes.get(in, in.getInt()));
       case DAMAGED -> new SegmentChange.Damaged(segment);
       case DELETE_BELOW -> new SegmentChange.DeleteBelow(segment);
+      case UNDELETE -> new SegmentChange.Undelete(segment);
       default -> throw new IllegalStateException("No change has the tag " + tag);
     };
   }

@@ -6,7 +6,8 @@ import dev.keel.storage.format.BatchHeader;
 
 /**
  * A change to this broker's segment copies: an append, a descriptor, a change of state, a report of
- * damage, or a deletion. It is stored as a tag, the segment, and the fields of its kind.
+ * damage, a deletion, or its undoing. It is stored as a tag, the segment, and the fields of its
+ * kind.
  */
 public sealed interface SegmentChange {
   int PREFIX_BYTES = Byte.BYTES + 2 * Long.BYTES;
@@ -42,4 +43,7 @@ public sealed interface SegmentChange {
 
   /** Deletes the topic's segments that have lower numbers than this one. */
   record DeleteBelow(SegmentId segment) implements SegmentChange {}
+
+  /** Makes the topic's deleted copies empty ones, which are fenced below this segment's number. */
+  record Undelete(SegmentId segment) implements SegmentChange {}
 }

@@ -47,7 +47,6 @@ class AfterALateRollbackTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 229, with = "under-replicated")
   void aTopicWhoseRetentionWasTakenBackHasThreeReplicasAgain() {
     takeBack(
         () -> {
@@ -65,6 +64,24 @@ class AfterALateRollbackTest {
         });
 
     assertThat(status().underReplicated()).as("under-replicated").isZero();
+  }
+
+  @Test
+  void aTopicWhoseDeletionWasTakenBackIsServedWithoutAnyOneBroker() {
+    roll(TOPIC);
+    cluster.awaitStatus(status -> status.underReplicated() == 0);
+    takeBack(
+        () -> {
+          cluster.await(cluster.admin().deleteTopic(TOPIC));
+          cluster.runFor(WHILE);
+        });
+
+    witness.restart();
+    cluster.awaitStatus(status -> status.underReplicated() == 0);
+    restored.machine().kill();
+    cluster.publish(TOPIC, "a3");
+
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1", "a2", "a3");
   }
 
   @Test
