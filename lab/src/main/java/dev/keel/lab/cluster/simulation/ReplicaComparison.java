@@ -7,9 +7,11 @@ import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.simulation.faults.RunLog;
 import dev.keel.lab.cluster.traffic.RawConnection;
+import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
@@ -21,8 +23,10 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest;
+import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.protocol.wire.VnodeRequest;
+import dev.keel.runtime.access.Authenticator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,6 +60,7 @@ final class ReplicaComparison {
   private final ClientSession session;
   private final Map<Address, RawConnection> connections = new HashMap<>();
   private final SimClient client;
+  private final Frame.Hello asBroker;
 
   private final RunLog runLog;
 
@@ -63,6 +68,13 @@ final class ReplicaComparison {
     this.runLog = runLog;
     this.cluster = cluster;
     this.client = cluster.newClient();
+    AccessSecret token = cluster.bootstrapToken();
+    this.asBroker =
+        new Frame.Hello(
+            new DiskId(0),
+            null,
+            VersionRange.PROTOCOL,
+            token == null ? null : new Authenticator(token).peerSecret());
     this.session =
         new ClientSession(
             client.loop(), client.network(), cluster.seeds(), cluster.bootstrapToken());
@@ -155,8 +167,7 @@ final class ReplicaComparison {
   private List<Batch> read(Stretch stretch, Address holder) {
     RawConnection line =
         connections.computeIfAbsent(
-            holder,
-            unused -> new RawConnection(client.loop(), client.network(), holder, new DiskId(0)));
+            holder, unused -> new RawConnection(asBroker, client.loop(), client.network(), holder));
     List<Batch> batches = new ArrayList<>();
     for (long from = stretch.start(); from < stretch.end(); from = batches.getLast().end()) {
       try {

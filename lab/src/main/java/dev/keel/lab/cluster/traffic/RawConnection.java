@@ -43,7 +43,7 @@ public final class RawConnection implements Connection.Handler {
   private final Loop loop;
   private final Network network;
   private final Address address;
-  private final @Nullable DiskId self;
+  private final Frame.Hello hello;
   private final Map<Long, Callback<Bytes>> waiting = new LinkedHashMap<>();
   private final Map<Long, Consumer<Notice.Deliver>> following = new HashMap<>();
   private @Nullable Connection connection;
@@ -51,10 +51,14 @@ public final class RawConnection implements Connection.Handler {
 
   /** With a {@code self} it poses as a broker. */
   public RawConnection(Loop loop, Network network, Address address, @Nullable DiskId self) {
+    this(new Frame.Hello(self, null), loop, network, address);
+  }
+
+  public RawConnection(Frame.Hello hello, Loop loop, Network network, Address address) {
     this.loop = loop;
     this.network = network;
     this.address = address;
-    this.self = self;
+    this.hello = hello;
   }
 
   public <R> CompletableFuture<R> call(Request<R> request) {
@@ -127,7 +131,7 @@ public final class RawConnection implements Connection.Handler {
   private void send(Frame frame) {
     if (connection == null) {
       connection = network.connect(loop, address, Plane.DATA, this);
-      connection.send(Frame.CODEC.encode(new Frame.Hello(self, null)));
+      connection.send(Frame.CODEC.encode(hello));
     }
     connection.send(Frame.CODEC.encode(frame));
   }
