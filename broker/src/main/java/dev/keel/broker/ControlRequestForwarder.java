@@ -27,16 +27,22 @@ final class ControlRequestForwarder {
   private final Loop dataLoop;
   private final Loop controlLoop;
   private final Supplier<ControlPlane> control;
+  private final ControlStallGuard stallGuard;
 
   ControlRequestForwarder(Loop dataLoop, Loop controlLoop, Supplier<ControlPlane> control) {
     this.dataLoop = dataLoop;
     this.controlLoop = controlLoop;
     this.control = control;
+    this.stallGuard = new ControlStallGuard(dataLoop, controlLoop::busyFor);
   }
 
   <R> void forward(ServerConnection caller, Request<R> request, Callback<R> done) {
     Consumer<Notice> reply = new NoticeSender(dataLoop, caller);
-    Callback<R> answer = result -> dataLoop.execute(() -> done.complete(result));
-    controlLoop.execute(() -> control.get().admit(caller, request, reply, answer));
+    stallGuard.pass(
+        done,
+        guarded -> {
+          Callback<R> answer = result -> dataLoop.execute(() -> guarded.complete(result));
+          controlLoop.execute(() -> control.get().admit(caller, request, reply, answer));
+        });
   }
 }

@@ -13,6 +13,7 @@ import ch.qos.logback.core.spi.ContextAwareBase;
 import dev.keel.runtime.access.AuditLog;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +34,7 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     }
     context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
     context.getLogger("io.microraft").setLevel(Level.ERROR);
-    writeAs(context, Format.TEXT);
+    writeTo(context, console(context, Format.TEXT));
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 
@@ -42,7 +43,8 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     if (!hasOwnFile() && LoggerFactory.getILoggerFactory() instanceof LoggerContext context) {
       context.getLogger("dev.keel").setLevel(Level.convertAnSLF4JLevel(level));
       context.getLogger(AuditLog.NAME).setLevel(Level.INFO);
-      writeAs(context, format);
+      var own = context.getLogger(StallProofLog.class);
+      writeTo(context, new StallProofLog(own, console(context, format)));
     }
   }
 
@@ -50,7 +52,7 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     return System.getProperty(ClassicConstants.CONFIG_FILE_PROPERTY) != null;
   }
 
-  private static void writeAs(LoggerContext context, Format format) {
+  private static Consumer<ILoggingEvent> console(LoggerContext context, Format format) {
     Encoder<ILoggingEvent> encoder = format == Format.JSON ? json() : text();
     encoder.setContext(context);
     encoder.start();
@@ -59,10 +61,14 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     console.setTarget("System.err");
     console.setEncoder(encoder);
     console.start();
+    return console::doAppend;
+  }
+
+  private static void writeTo(LoggerContext context, Consumer<ILoggingEvent> out) {
     var summarizer =
         new StormSummarizer(
             context,
-            console::doAppend,
+            out,
             CompletableFuture.delayedExecutor(
                 StormSummarizer.WINDOW_SECONDS, TimeUnit.SECONDS, Runnable::run));
 
