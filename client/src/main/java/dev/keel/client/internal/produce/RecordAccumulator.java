@@ -153,10 +153,8 @@ final class RecordAccumulator implements ClientSession.Resource {
     stop(ClientSession.CLOSED);
   }
 
-  /**
-   * A record that got no sequence number leaves no gap among the earlier ones, so they carry on.
-   */
-  private void reject(PendingRecord record, Failure why) {
+  /** For a record that no sent one follows. It leaves no gap, so the earlier ones carry on. */
+  void reject(PendingRecord record, Failure why) {
     if (options.name() != null) {
       refusal = why;
     }

@@ -99,6 +99,10 @@ final class TopicAccumulator {
   }
 
   void add(PendingRecord record) {
+    if (maxRecordBytes > 0 && record.size > maxRecordBytes) {
+      owner.reject(record, tooLarge());
+      return;
+    }
     record.sequence = ++lastSequence;
     if (named != null) {
       named.add(record);
@@ -294,7 +298,11 @@ final class TopicAccumulator {
   }
 
   private void located(Locate.Locations found) {
+    boolean isFirst = maxRecordBytes == 0;
     maxRecordBytes = session.maxRecordBytes();
+    if (named != null && isFirst) {
+      rejectFromFirstOversized();
+    }
     if (named != null && !named.isKnownIn(found)) {
       locating = false;
       claimAgain();
@@ -323,6 +331,19 @@ final class TopicAccumulator {
     locating = false;
     if (!unrouted.isEmpty()) {
       tryAgain(TIMED_OUT);
+    }
+  }
+
+  /** The limit was not known when these were numbered, and none has been sent. */
+  private void rejectFromFirstOversized() {
+    List<PendingRecord> rejected =
+        unrouted.stream()
+            .sorted(Comparator.comparingLong(record -> record.sequence))
+            .dropWhile(record -> record.size <= maxRecordBytes)
+            .toList();
+    if (!rejected.isEmpty()) {
+      unrouted.removeIf(record -> record.sequence >= rejected.getFirst().sequence);
+      rejected.forEach(record -> owner.reject(record, tooLarge()));
     }
   }
 

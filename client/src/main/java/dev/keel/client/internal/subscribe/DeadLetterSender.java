@@ -1,5 +1,6 @@
 package dev.keel.client.internal.subscribe;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.client.Producer;
@@ -24,7 +25,9 @@ public record DeadLetterSender(
     headers.put("keel-topic", record.topic());
     headers.put("keel-id", record.id().toString());
     headers.put("keel-group", group);
-    headers.put("keel-error", error.substring(0, Math.min(error.length(), MAX_ERROR_CHARS)));
+    String cut = error.substring(0, Math.min(error.length(), MAX_ERROR_CHARS));
+    // Encoding replaces half a surrogate pair, which a header may not have.
+    headers.put("keel-error", new String(cut.getBytes(UTF_8), UTF_8));
     // A record at the size limit has no room for more headers, and must not be stuck for that.
     return send(record, headers.size() <= NewRecord.MAX_HEADERS ? headers : record.headers())
         .exceptionallyCompose(

@@ -3,6 +3,7 @@ package dev.keel.lab.cluster.scenario.producing;
 import static dev.keel.common.Outcome.REFUSED;
 import static dev.keel.common.Outcome.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keel.client.Producer;
 import dev.keel.client.ProducerOptions;
@@ -208,6 +209,23 @@ class ProducerTest {
         .extracting(Failure::code, Failure::outcome)
         .containsExactly(ErrorCode.TOO_LARGE, REFUSED);
     assertThat(stored()).containsExactly("a1", "a3");
+  }
+
+  @Test
+  void aNamedProducerStoresTheRecordsBeforeAnOversizedOneAndNoneAfterIt() {
+    var producer = feed.keel().producer(ProducerOptions.DEFAULT.named("feed", 0));
+    var sent = send(producer, "a1", "a2", "a".repeat(ClusterMap.DEFAULT_MAX_RECORD_BYTES), "a4");
+
+    cluster.await(sent.get(1));
+    assertThat(cluster.awaitFailure(sent.get(2)).code()).isEqualTo(ErrorCode.TOO_LARGE);
+    assertThat(cluster.awaitFailure(sent.get(3)).outcome()).isEqualTo(REFUSED);
+    assertThat(stored()).containsExactly("a1", "a2");
+  }
+
+  @Test
+  void aHeaderThatIsNoTextIsRefused() {
+    assertThatThrownBy(() -> new NewRecord(Bytes.EMPTY, Bytes.EMPTY, Map.of("\ud800", "1")))
+        .hasMessageContaining("surrogate");
   }
 
   @Test
