@@ -231,24 +231,32 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [226](bugs/226-two-slow-disks-keep-their-work.md) | Two slow disks of seven kept their work for good | fixed |
 | [227](bugs/227-dropped-read-ahead-livelock.md) | A crowd of members that polled with no wait never got another record | fixed |
 | [228](bugs/228-plain-throwables.md) | A handler that threw a plain `Throwable` hung its key | fixed |
-| [229](bugs/229-retention-taken-back.md) | After a late rollback that took back retention, the witness refuses a topic's new segments | **open** |
-| [230](bugs/230-map-taken-back.md) | The witness of a late rollback brings back a cluster map that the root has lost | **open** |
+| [229](bugs/229-retention-taken-back.md) | After a late rollback that took back retention, the witness refuses a topic's new segments | fixed |
+| [230](bugs/230-map-taken-back.md) | The witness of a late rollback brings back a cluster map that the root has lost | fixed |
 | [231](bugs/231-given-up-batch-stored-twice.md) | A batch that is taken for given up could be stored twice | fixed |
 | [232](bugs/232-cut-soon-after-a-heal.md) | A broker that was cut off within seconds of a heal stalled produces for over 2 s | fixed |
 | [234](bugs/234-revocation-beside-a-starting-peer.md) | A revoked token was accepted while the only peer that knew was still starting | fixed |
 | [235](bugs/235-late-requests-restart-a-name.md) | Two late requests stopped an idle KafkaJS producer for good | fixed |
 | [236](bugs/236-skip-undone-by-retention.md) | Retention of records that a group has read undoes its skip | fixed |
 | [237](bugs/237-term-falls-after-a-crash-loop.md) | After a crash loop, a recovery can make a group's term fall | **open** |
-| [238](bugs/238-parent-keeps-the-childs-topics.md) | After a split is taken back, the parent vnode's retention deletes the child's records | **open** |
-| [239](bugs/239-reserve-used-up.md) | Full brokers can use up their own reserves, and then delete no topic | **open** |
+| [238](bugs/238-parent-keeps-the-childs-topics.md) | After a split is taken back, the parent vnode's retention deletes the child's records | fixed |
+| [239](bugs/239-reserve-used-up.md) | Full brokers could use up their own reserves, and then delete no topic | fixed |
+| [240](bugs/240-discard-leaves-no-leader.md) | The witness of a late rollback gives up a child vnode's only state, and no leader is elected | fixed |
 | [242](bugs/242-named-batch-length.md) | A named batch with a wrong length stopped the broker without an explanation | fixed |
 | [243](bugs/243-kafkajs-after-a-restore.md) | After a restore of all brokers, an idempotent KafkaJS producer never sent again | fixed |
 | [244](bugs/244-broker-with-another-token.md) | A broker with another bootstrap token, or none, joined and led vnodes | fixed |
+| [245](bugs/245-resend-cut-differently.md) | A resend in other batches stopped an idempotent Sarama producer, or was stored twice | fixed |
 | [246](bugs/246-second-recovery-below-cursors.md) | A vnode's second recovery could go on below live cursors | fixed |
+| [247](bugs/247-snapshot-of-the-other-history.md) | The witness of a late rollback acknowledges a snapshot of the other history, and its group stops | fixed |
+| [248](bugs/248-move-taken-back.md) | After a late rollback that took back a replica's move, a vnode stays under-replicated or has no leader | **open** |
 | [251](bugs/251-skips-outside-every-budget.md) | Groups' skips were outside every budget | fixed |
 | [252](bugs/252-forged-ends-stall-the-control-loop.md) | A cursor with many forged ends kept a topic's leader busy | fixed |
 | [253](bugs/253-partial-skip-called-refused.md) | A group's skip that held in some topics was called refused | fixed |
 | [254](bugs/254-revocation-beside-an-empty-disk.md) | A revoked token worked again where an emptied broker made the majority | fixed |
+| [259](bugs/259-deleted-files-come-back-on-a-full-disk.md) | After a power cut, deleted files came back onto a full disk, and the broker could not start | fixed |
+| [260](bugs/260-blocked-log.md) | A broker whose standard error blocked hung, and its clients never left it | fixed |
+| [261](bugs/261-small-records-called-too-large.md) | A named Java producer called the records before an oversized one too large | fixed |
+| [262](bugs/262-restore-over-the-live-files.md) | The guide let a backup be unpacked over the live files | fixed |
 
 ## Before the numbered list
 
