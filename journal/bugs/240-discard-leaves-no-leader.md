@@ -8,6 +8,6 @@
 
 **Fix:** the map says which groups began with a state, and none of those elects an empty log. A replica that has discarded its log votes for any that would have outranked it.
 
-**Test:** `ElectionTest.replicasOfASplitsChildThatMissedItsSeedElectNobody`, and `SplitTakenBackTest.aSplitThatOnlyTheMapHasIsMadeAgainFromTheLaterState`.
+**Test:** `ElectionTest.replicasOfASplitsChildThatMissedItsSeedElectNobody`, and `SplitTakenBackTest.aSplitThatOnlyTheMapHasIsMadeAgainFromTheLaterState`, which meets the race for the vote with 3 seeds of 16.
 
 **Cost:** a field in the map.

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 class SplitTakenBackTest {
   private static final Duration WHILE = Duration.ofSeconds(2);
 
-  private final SimCluster cluster = new SimCluster(new World(4), 7, 7, StorageSettings.TINY);
+  private final SimCluster cluster = new SimCluster(new World(1), 7, 7, StorageSettings.TINY);
   private final Ring ring =
       cluster.awaitStatus(status -> status.underReplicated() == 0).view().map().ring();
   private final List<SimBroker> ofRoot =
