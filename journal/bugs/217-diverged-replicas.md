@@ -17,5 +17,5 @@ Otherwise chance decides which wins, and the other's records are taken back; and
 
 **Test:** `ForkedHistoryTest`. Seven of its eight cases fail without the fix.
 
-**Cost:** a start while another replica of a group is down costs that group an election, and 128 to 1,151 terms, or 8,192 to 16,383 if the cache file is missing. So terms, which show in tokens, can be large. None are skipped beyond 2^30.
-A recovery's gap of 2^20 terms covers at least 64 such starts that no survivor has heard of. Format: one more kind of record in a Raft log.
+**Cost:** a start while another replica of a group is down costs that group an election, and 128 to 1,151 terms, or 8,192 to 16,383 if the cache file is missing. So terms, which show in tokens, can be large. None are skipped beyond [the end of a block](237-term-falls-after-a-crash-loop.md).
+Format: one more kind of record in a Raft log.

@@ -14,6 +14,7 @@ import dev.keel.protocol.cluster.ReplicaRecovery;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.RootRecoveryPlan;
 import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cluster.TermBlocks;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cluster.ZoneRule;
 import dev.keel.protocol.result.Result;
@@ -128,7 +129,7 @@ record RecoveredMap(ClusterMap map, RootRecoveryPlan plan) {
             .max(Comparator.comparingLong(Term::value))
             .orElseThrow();
     for (Era unseen = Era.of(latest.epoch()).next(); era.isAfter(unseen); unseen = unseen.next()) {
-      highest = ReplicaRecovery.farAbove(highest);
+      highest = TermBlocks.nextAfter(highest);
     }
     return highest;
   }

@@ -12,6 +12,7 @@ import dev.keel.protocol.cluster.ReplicaRecovery;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cluster.TermBlocks;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cluster.VnodeRecoveryPlan;
@@ -39,9 +40,6 @@ import org.slf4j.LoggerFactory;
  */
 final class VnodeRecoveryPlanner {
   private static final Logger LOG = LoggerFactory.getLogger(VnodeRecoveryPlanner.class);
-
-  /** Keeps terms rising even if nobody remembers those after an ancestor's recovery. */
-  private static final long TERMS_PER_RECOVERY = 1 << 21;
 
   private final Membership membership;
   private final ClusterView view;
@@ -196,9 +194,10 @@ final class VnodeRecoveryPlanner {
   }
 
   private Vnode recovered(Vnode vnode, List<DiskId> replicas) {
+    // The count keeps terms rising even if nobody remembers those after an ancestor's recovery.
     long highestTerm =
         Math.max(
-            vnode.fence().count() * TERMS_PER_RECOVERY,
+            TermBlocks.after(vnode.fence().count()).value(),
             lastLeaderOf(vnode.id()).map(hint -> hint.term().value()).orElse(0L));
     ReplicaSet replicaSet =
         vnode

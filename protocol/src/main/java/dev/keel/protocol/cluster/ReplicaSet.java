@@ -112,7 +112,7 @@ public record ReplicaSet(
   private ReplicaSet recovered(List<ReplicaIncarnation> voters, long mapEpoch, Term highestKnown) {
     Term last =
         recovery != null && recovery.term().isAfter(highestKnown) ? recovery.term() : highestKnown;
-    var order = new ReplicaRecovery(mapEpoch, List.copyOf(voters), ReplicaRecovery.farAbove(last));
+    var order = new ReplicaRecovery(mapEpoch, List.copyOf(voters), TermBlocks.nextAfter(last));
     return new ReplicaSet(order.voters(), null, mapEpoch, initialVoters, order, seeded);
   }
 

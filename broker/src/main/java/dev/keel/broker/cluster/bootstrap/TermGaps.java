@@ -20,7 +20,6 @@ public final class TermGaps {
 
   private static final int SHORT_SPREAD = 1024;
 
-  /** A recovery's gap is 64 of the longest, since it must pass terms that it has not heard of. */
   private static final int LONG_SPREAD = 8192;
 
   private final Predicate<DiskId> isAbsent;

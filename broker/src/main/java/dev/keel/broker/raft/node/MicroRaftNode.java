@@ -23,6 +23,7 @@ import dev.keel.protocol.cluster.LoggedMove;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cluster.TermBlocks;
 import dev.keel.runtime.Deferred;
 import io.microraft.MembershipChangeMode;
 import io.microraft.Ordered;
@@ -64,9 +65,6 @@ public final class MicroRaftNode {
           .setTransferSnapshotsFromFollowersEnabled(false)
           .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
           .build();
-
-  /** Terms have 31 bits, and a broker may restart for ever. */
-  private static final int LAST_TERM_TO_SKIP_FROM = 1 << 30;
 
   private final ReplicaSetView replicaSetView;
   private final MicroRaftStore store;
@@ -183,7 +181,7 @@ public final class MicroRaftNode {
 
   /** Raft allows any replica to move to a later term at any time. */
   public void skipTerms(int gap) {
-    if (gap > 0 && raft.state().term() <= LAST_TERM_TO_SKIP_FROM) {
+    if (gap > 0 && TermBlocks.hasRoomToSkip(new Term(raft.state().term()), gap)) {
       raft.toFollower(raft.state().term() + gap);
       process();
     }

@@ -9,6 +9,7 @@ import dev.keel.broker.raft.log.SeededRaftLog;
 import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.ReplicaRecovery;
 import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cluster.TermBlocks;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -43,7 +44,7 @@ public final class SurvivorLog {
         .filter(entry -> entry.payload() instanceof Commands)
         .forEach(entry -> scratch.runOperation(entry.index(), entry.payload()));
 
-    Term aboveOwn = ReplicaRecovery.farAbove(log.term());
+    Term aboveOwn = TermBlocks.nextAfter(log.term());
     Term term = aboveOwn.isAfter(recovery.term()) ? aboveOwn : recovery.term();
     long index = log.lastIndex() + 1;
     scratch.runOperation(index, new Commands(term, List.of(command)));

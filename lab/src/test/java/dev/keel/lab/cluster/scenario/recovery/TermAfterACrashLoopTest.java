@@ -6,7 +6,6 @@ import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.simulator.Drive;
-import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,7 +18,6 @@ class TermAfterACrashLoopTest {
 
   @ParameterizedTest(name = "{0} starts")
   @ValueSource(ints = {3, 110})
-  @ExpectedToFail(bug = 237, with = "the term", cases = 2)
   void aRecoveryRaisesTheTerm(int starts) {
     cluster.createTopic(DoomedVnode.TOPIC);
     cluster.runFor(Duration.ofSeconds(1));
