@@ -18,7 +18,7 @@ Three cases were left at first. In the worst, a missed broker passed its check w
 - A broker that its own map does not use gives that map only to one that has none.
 - A broker whose quorum rests on empty stand-ins serves, but has no disk set aside: the accused stops instead. It goes on with its check, and stops if most are behind.
 - A broker with no working cluster asks a stranger for its root every 5 s. It stops if that root has a majority, and has never had a disk of its own roster (`RestoredRootCheck`). That covers a move to new machines, and the empty brokers that took a missed one's map.
-- A disk stops if a later map has no record of it, whatever the era. The root registers no such disk, and no newcomer whose map is later than its own.
+- A disk stops if a later map has no record of it, whatever the era. The root registers no such disk, and no newcomer whose map is later than its own, or has such a disk.
 
 Two limits cannot be removed. If half of the later cluster is missed, or a broker of the copies' roster is never stopped, nothing tells a copy from one disk that has been rolled back, and it is set aside. And a missed broker that never meets a restored one cannot know.
 

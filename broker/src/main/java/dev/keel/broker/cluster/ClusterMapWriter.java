@@ -155,12 +155,14 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
   }
 
   /**
-   * A newcomer with a later map, or one that has joined unknown to this map, may have been left out
-   * of a restore. Otherwise gossip soon brings the two maps together.
+   * A disk that has joined unknown to this map may have been left out of a restore, and an empty
+   * one whose map is no forebear of this may have taken it from such a disk.
    */
   private static boolean mayBeOfAnotherHistory(ClusterRequest.Register request, ClusterMap map) {
     return !map.hasRecordOf(request.broker().disk())
-        && (request.epoch() > map.epoch() || !request.empty());
+        && (!request.empty()
+            || request.epoch() > map.epoch()
+            || map.lacksAJoinOf(request.epoch(), request.roster()));
   }
 
   /** A recovered root does not know whom the old one removed. */

@@ -118,7 +118,7 @@ class BrokerRegistrationTest {
       world.runFor(WHILE);
       var refusal =
           MembershipCluster.failureOf(
-              nodes.getFirst().ask(new Register(impostor.broker(), true, 0, 0)));
+              nodes.getFirst().ask(new Register(impostor.broker(), true, 0, 0, List.of())));
       assertThat(refusal.code()).isEqualTo(ErrorCode.CONFLICT);
     }
 

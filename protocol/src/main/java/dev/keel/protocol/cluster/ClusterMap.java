@@ -189,8 +189,15 @@ public record ClusterMap(
    * Whether the other's roster has a disk that had not joined by this map, or not in its history.
    */
   public boolean lacksAJoinOf(ClusterMap other) {
-    return recallsAllSince(other.epoch)
-        && other.roster.stream().anyMatch(broker -> !hasRecordOf(broker.disk()));
+    return lacksAJoinOf(other.epoch, other.rosterDisks());
+  }
+
+  public boolean lacksAJoinOf(long otherEpoch, List<DiskId> otherRoster) {
+    return recallsAllSince(otherEpoch) && !otherRoster.stream().allMatch(this::hasRecordOf);
+  }
+
+  public List<DiskId> rosterDisks() {
+    return roster.stream().map(Broker::disk).toList();
   }
 
   /** Whether a disk is in use, or among the last to have left the roster. */

@@ -55,9 +55,10 @@ public sealed interface ClusterRequest<R> extends Request<R> {
    * @param empty whether its disk has never been on the roster, and so holds no vote or record
    * @param startEpoch the map's epoch when this boot began
    * @param epoch of the caller's map
+   * @param roster the disks on that map's roster
    */
   @Tag(503)
-  record Register(Broker broker, boolean empty, long startEpoch, long epoch)
+  record Register(Broker broker, boolean empty, long startEpoch, long epoch, List<DiskId> roster)
       implements ClusterRequest<ClusterMap>, BetweenBrokers {}
 
   /** Passes an {@link Init} on to the broker with the lowest disk id, which decides it. */

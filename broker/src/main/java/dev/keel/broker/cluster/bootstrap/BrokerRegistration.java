@@ -64,11 +64,13 @@ public final class BrokerRegistration {
 
   public void registerIfNeeded(boolean empty, long startEpoch) {
     LeaderHint root = members.leaderOf(VnodeId.ROOT);
-    if (!registered && !givenUp && !inFlight && root != null) {
+    ClusterMap held = mapStore.current();
+    if (!registered && !givenUp && !inFlight && root != null && held != null) {
       inFlight = true;
       connections.call(
           root.leader(),
-          new ClusterRequest.Register(members.self().broker(), empty, startEpoch, mapStore.epoch()),
+          new ClusterRequest.Register(
+              members.self().broker(), empty, startEpoch, held.epoch(), held.rosterDisks()),
           result -> {
             inFlight = false;
             Callback.<ClusterMap>of(mapStore::offer, this::onRefusal).complete(result);

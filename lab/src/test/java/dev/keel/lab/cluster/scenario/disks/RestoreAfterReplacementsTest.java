@@ -176,15 +176,23 @@ class RestoreAfterReplacementsTest {
   }
 
   /** They would bring its tokens along, and ignore the restored cluster's maps. */
-  @Test
-  void emptiedBrokersThatTookAMissedOnesMapStopWithIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emptiedBrokersThatTookAMissedOnesMapStopWithIt(boolean epochHasPassedTheirs) {
     List<SimBroker> later = List.of(addBroker(), addBroker(), addBroker(), addBroker());
     cluster.brokers().forEach(broker -> broker.machine().kill());
     later.subList(1, 4).forEach(broker -> broker.machine().wipe());
     later.forEach(SimBroker::start);
     cluster.runFor(ofSeconds(15));
 
+    if (epochHasPassedTheirs) {
+      later.forEach(cluster::isolate);
+    }
     restore();
+    if (epochHasPassedTheirs) {
+      passTheEpochOf(later.getFirst());
+      cluster.world().heal();
+    }
 
     later.forEach(this::assertThatTheRestoredServeWithout);
     assertThat(later).allMatch(broker -> broker.whyStopped().isPresent());
