@@ -177,3 +177,35 @@ The reader's own builds and tests ran on the same cores during the kills and fir
 Beside these runs, two scripts for [bug 234](../bugs/234-revocation-beside-a-starting-peer.md) passed, once each. A third showed what [195](../bugs/195-tokens-from-before-a-restore.md) foresees by reading.
 After a restore, one broker was started on its directory from before it. **A new token that had the id of one revoked since the backup was then listed, but refused by all three brokers.**
 That showed in one run of five, and in neither of two that started the broker ten times. Before the fix of 234 it showed in none of five.
+
+## At b8602bc2
+
+By a seventh reader, with the same options. 380001 ran alone on eight cores, which were three quarters busy; the others ran two at a time there, without the JVM's second compiler. Each was run once.
+
+| Commit | Tool and options | Seed | Faults | Counts | Breaches |
+|---|---|---|---|---|---|
+| b8602bc2 | `clients --target 2`; load 8, 46 | 380001 | 15: kill, stop, pause, cut and isolate, each of each broker | 413,963 records, 74,150 commits | **Failed** on T1, 5 times, with no wrong answer. At pauses and isolations librdkafka waited 7.0 s (bug 258) and 3.8, and Kafka's producer 3.8 and 3.3 (bug 78). Python waited 2.1 at a pause (bug 250). At kills, stops and cuts all waited at most 1.7 |
+| b8602bc2 | `outside --brokers 3`; load 46, 54 | 380002 | 18, of 17 kinds | 89,101 calls, 127,822 records | None. Waits: 0.3 s and 2.2 s |
+| b8602bc2 | `outside --brokers 5`; load 54, 47 | 380003 | 17, of 16 kinds | 68,149 calls, 97,414 records | None. Waits: 0.8 s and 4.2 s |
+| b8602bc2 | `outside --brokers 7 --zones`; load 47, 66 | 380004 | 13, of 13 kinds | 79,734 calls, 116,883 records | None. Waits: 0.3 s and 3.2 s |
+| b8602bc2 | `outside --seconds 80 --brokers 3 --faults snapshot_ambush`; load 66, 40 | 380005 | 6: snapshot_ambush 3; bridge, pause, term | 14,074 calls, 20,837 records | None. 4.1 s after a fault's end |
+| b8602bc2 | `clients --brokers 5 --vnodes 2`; load 40, 40 | 380006 | 2: outage, two_disks | 145,620 records acknowledged, 146,939 stored, 16 possible gaps told | None |
+| b8602bc2 | `clients --random 20`; load 40, 48 | 380007 | 20 of kill, pause, cut, isolate, two, blips, reset and member | 230,961 records, 30,980 commits | No wrong answer; no `--target` was given. **T1 was missed**: at pauses and isolations Kafka's producers waited up to 5.3 s (like bug 78), and HTTP 2.2 at a pause 2 s after a waking (like bug 232). Those were not traced further |
+| b8602bc2 | `clients --target 2`; load 48, 35 | 380008 | 16: cut_member, slow_members, freeze_member and kill_member, of each group | 649,288 records, 76,004 commits | None. Silent members' keys were served again in 8.7 to 10.7 s |
+| b8602bc2 | `clients --brokers 5`; load 36, 53 | 380009 | 4: 2 each of restore, lost_vnode | 338,600 records acknowledged, 307,015 stored, 13 possible gaps told | None. Reported only: Kafka's producer waited up to 75 s, and other producers 34 |
+| b8602bc2 | `outside --seconds 180 --brokers 5 --faults …`; load 41, 71 | 380010 | 19: 2 each of ambush, minority, scatter; clients_cut, congested, flap, isolate, kill_many, lossy, one_way, pause, relay, split_vnode, surge, unlink, wake_alone | 43,124 calls, 107,040 records | None. 2.3 s after a fault's end |
+| b8602bc2 | `clients --secure`; load 53, 50 | 380011 | 8: revoke, kill, cut, reset, slow_link, new_token, renew, rotate | 521,870 records, 11,487 hostile requests | None. Reported only, and not traced: Kafka's producer waited 13.6 s at the revocation |
+
+The two misses of 380001 that a single timeout does not explain both came at the first pause after the restarts. A script that traces the clients repeated that six times:
+
+- **A restarted broker's gateway is cold (bug 250).** Python waited 2.0 to 2.9 s, and 1.1 to 1.4 once the others had served. Its race for a broker lasted longer, and its first produce there took up to a second.
+- **librdkafka waits out two timeouts (bug 258).** With no open connection to another listener, it skips its request for metadata and dials the frozen one again. It waited 7.2 and 8.1 s, and with the documented timeouts 2.3, 2.9, 3.6 and over 9.
+
+Other scripts struck one broker under a checked HTTP load, in seven runs on three or five brokers. No record was lost, reordered or covered twice.
+
+- **A link that drops only large packets stalled topics for up to all of its 40 s** (bug 249), at each of five faults.
+- **A blocked standard error stalled three topics of eight for as long as it lasted** (bug 260), in three tries of four. In the fourth that broker had nothing to log.
+- Losing 30% or 60% of a broker's packets caused waits of up to 7.7 s, which were not traced. A broker that could open no more files stopped, and the others went on.
+- A frozen or full volume, connections in one direction only, a kill after a follower's long absence, and faults beside 4,000 idle topics each cost under 2 s.
+
+Two runs (380101 and 380102) wrote 1.9 GiB in records of all sizes, with retention, deletions and a fast scrub, through 27 power cuts, kills, pauses and wipes. Every read was right, and no damage was reported.
