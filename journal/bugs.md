@@ -238,7 +238,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [234](bugs/234-revocation-beside-a-starting-peer.md) | A revoked token was accepted while the only peer that knew was still starting | fixed |
 | [235](bugs/235-late-requests-restart-a-name.md) | Two late requests stopped an idle KafkaJS producer for good | fixed |
 | [236](bugs/236-skip-undone-by-retention.md) | Retention of records that a group has read undoes its skip | fixed |
-| [237](bugs/237-term-falls-after-a-crash-loop.md) | After a crash loop, a recovery can make a group's term fall | **open** |
+| [237](bugs/237-term-falls-after-a-crash-loop.md) | After a crash loop, a recovery could make a group's term fall | fixed |
 | [238](bugs/238-parent-keeps-the-childs-topics.md) | After a split is taken back, the parent vnode's retention deletes the child's records | fixed |
 | [239](bugs/239-reserve-used-up.md) | Full brokers could use up their own reserves, and then delete no topic | fixed |
 | [240](bugs/240-discard-leaves-no-leader.md) | The witness of a late rollback gives up a child vnode's only state, and no leader is elected | fixed |
