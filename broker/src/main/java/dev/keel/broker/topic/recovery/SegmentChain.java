@@ -60,6 +60,7 @@ final class SegmentChain {
   private final NavigableMap<Long, KeyRange> keys = new TreeMap<>();
 
   private final List<List<Finding>> findings = new ArrayList<>();
+  private final SealOrder<List<Finding>> sealOrder = new SealOrder<>(this::addFindings);
   private final NavigableMap<Long, Predecessor> last = new TreeMap<>();
   private KeySet withRecords = KeySet.NONE;
 
@@ -84,7 +85,8 @@ final class SegmentChain {
     pages.forEach(page -> addPass(page::segments, this::noteKnown));
     addPass(copies.segments()::values, this::noteFound);
     addPass(keys::descendingKeySet, this::noteIfFollowed);
-    addPass(keys::keySet, this::addFindings);
+    addPass(keys::keySet, this::chain);
+    addPass(() -> List.of(KeyRange.ALL), sealOrder::seal);
   }
 
   /**
@@ -107,7 +109,7 @@ final class SegmentChain {
     return false;
   }
 
-  /** Those of each segment, in order. One segment's must be applied together. */
+  /** Those of each segment, in {@link SealOrder}. One segment's must be applied together. */
   List<List<Finding>> findings() {
     return findings;
   }
@@ -154,8 +156,12 @@ final class SegmentChain {
     }
   }
 
-  private void addFindings(long number) {
-    List<Finding> found = examine(number, followedByKnown.contains(number));
+  private void chain(long number) {
+    sealOrder.begin(
+        requireNonNull(keys.get(number)), examine(number, followedByKnown.contains(number)));
+  }
+
+  private void addFindings(List<Finding> found) {
     if (!found.isEmpty()) {
       findings.add(found);
     }

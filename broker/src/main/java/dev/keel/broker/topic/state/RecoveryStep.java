@@ -26,7 +26,7 @@ public sealed interface RecoveryStep {
   @Tag(2)
   record Declare(TopicId topic, TopicName name, TopicSettings settings) implements RecoveryStep {}
 
-  /** The findings are in the order of their segments' numbers. */
+  /** The findings are in the order of their segments' seals. */
   @Tag(3)
   record Adopt(TopicId topic, List<Finding> findings) implements RecoveryStep {}
 
