@@ -1,5 +1,6 @@
 package dev.keel.broker.access;
 
+import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.wire.DataRequest.Produce;
 import dev.keel.protocol.wire.GroupRequest.Join;
 import dev.keel.protocol.wire.Request;
@@ -25,22 +26,27 @@ final class Ownership {
     }
     Request<?> owned =
         switch (request) {
-          case Produce produce -> produce.from(produce.producer().ownedBy(owner));
+          case Produce produce -> produce.from(owned(produce.producer(), owner));
           case Locate(var topic, var id, var from, var suspects, var producer, var group)
               when producer != null ->
-              new Locate(topic, id, from, suspects, producer.ownedBy(owner), group);
+              new Locate(topic, id, from, suspects, owned(producer, owner), group);
           case ClaimName claim ->
               new ClaimName(
-                  claim.topic(), claim.name().ownedBy(owner), claim.first(), claim.rules(), owner);
+                  claim.topic(), owned(claim.name(), owner), claim.first(), claim.rules(), owner);
           case CreateTopic create ->
               new CreateTopic(create.topic(), create.settings(), create.deletions(), owner);
           case Join join -> join.by(owner);
           case MarkStored(var topic, var name, var claim, long below, var evidence) ->
-              new MarkStored(topic, name.ownedBy(owner), claim, below, evidence);
+              new MarkStored(topic, owned(name, owner), claim, below, evidence);
           case NoteBatch(var topic, var name, var batch, long incarnation) ->
-              new NoteBatch(topic, name.ownedBy(owner), batch, incarnation);
+              new NoteBatch(topic, owned(name, owner), batch, incarnation);
           default -> request;
         };
     return (Request<R>) owned;
+  }
+
+  /** {@link RequiredRights} keeps a republisher's identity for the topic's administrators. */
+  private static ProducerId owned(ProducerId id, String owner) {
+    return id.isRepublisher() ? id : id.ownedBy(owner);
   }
 }

@@ -10,6 +10,7 @@ import dev.keel.protocol.access.Permission;
 import dev.keel.protocol.access.Right;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.BetweenBrokers;
@@ -95,7 +96,7 @@ final class RequiredRights {
     return switch (request) {
       case DataRequest.Produce produce -> {
         TopicName topic = writtenTopics.apply(produce.segment());
-        yield topic == null ? NOT_WRITER : Requirement.of(on(topic, PRODUCE));
+        yield topic == null ? NOT_WRITER : produceAs(produce.producer(), topic);
       }
       case BetweenBrokers internal -> BROKERS_ONLY;
     };
@@ -105,12 +106,15 @@ final class RequiredRights {
   private static Requirement ofTopic(TopicRequest<?> request) {
     TopicName topic = request.topic();
     return switch (request) {
+      case TopicRequest.Locate locate
+          when locate.producer() != null && locate.producer().isRepublisher() ->
+          produceAs(locate.producer(), topic);
       case TopicRequest.Locate locate ->
           new Requirement.Either(on(topic, PRODUCE), on(topic, CONSUME));
       case TopicRequest.IdentifyTopic beforeClaim -> Requirement.of(on(topic, PRODUCE));
-      case TopicRequest.ClaimName claim -> Requirement.of(on(topic, PRODUCE));
-      case TopicRequest.NoteBatch note -> Requirement.of(on(topic, PRODUCE));
-      case TopicRequest.MarkStored mark -> Requirement.of(on(topic, PRODUCE));
+      case TopicRequest.ClaimName claim -> produceAs(claim.name(), topic);
+      case TopicRequest.NoteBatch note -> produceAs(note.name(), topic);
+      case TopicRequest.MarkStored mark -> produceAs(mark.name(), topic);
       case TopicRequest.Resolve resolve -> Requirement.of(on(topic, CONSUME));
       case TopicRequest.SkipMissing skip -> Requirement.of(on(topic, CONSUME));
       case TopicRequest.CheckAcknowledged check -> Requirement.of(on(topic, CONSUME));
@@ -196,6 +200,12 @@ final class RequiredRights {
       case ClusterRequest.ListAccessTokens list -> Requirement.of(Permission.cluster(ADMIN));
       case BetweenBrokers internal -> BROKERS_ONLY;
     };
+  }
+
+  private static Requirement produceAs(ProducerId producer, TopicName topic) {
+    return producer.isRepublisher()
+        ? Requirement.of(on(topic, PRODUCE), on(topic, ADMIN))
+        : Requirement.of(on(topic, PRODUCE));
   }
 
   private static Permission on(TopicName topic, Right right) {

@@ -17,6 +17,7 @@ import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.common.Bytes;
 import dev.keel.common.NewRecord;
+import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.OrphanedTail;
 import java.util.ArrayList;
@@ -83,10 +84,12 @@ public final class OrphanCommands {
                 .join();
         orphans.leaveOut(resent);
         while (orphans.findIntact()) {
-          // A record always gets the same producer and number, so it is stored only once.
+          // A record always gets the same producer and number, whoever sends it, so it is stored
+          // once.
           long from = orphans.position();
           long beginning = orphans.afterLastLeftOut();
-          String name = "orphans-" + tails.getFirst().segment().number() + "-" + beginning;
+          String name =
+              ProducerId.REPUBLISHER + tails.getFirst().segment().number() + "-" + beginning;
           try (Producer producer =
               client.producer(ProducerOptions.DEFAULT.named(name, from - beginning))) {
             orphans.readIntact(records -> publish(producer, records));

@@ -10,9 +10,25 @@ import java.util.random.RandomGenerator;
 
 /** Identifies a producer, so that a record that it sends twice is stored once. */
 public record ProducerId(long value) implements Comparable<ProducerId> {
+  /** Begins the names under which orphaned records are published again. */
+  public static final String REPUBLISHER = "(orphans)-";
+
+  /** The top bits of those names' identities, which no other hash is allowed to have. */
+  private static final long REPUBLISHER_BITS = 0xA5A5L << 48;
+
+  private static final long TOP_BITS = 0xFFFFL << 48;
+
   /** The identity of every producer that goes by this name. */
   public static ProducerId named(String name) {
-    return new ProducerId(Hashing.xxh3_64().hashBytesToLong(name.getBytes(UTF_8)) | Long.MIN_VALUE);
+    long hash = Hashing.xxh3_64().hashBytesToLong(name.getBytes(UTF_8));
+    return name.startsWith(REPUBLISHER)
+        ? new ProducerId(REPUBLISHER_BITS | (hash & ~TOP_BITS))
+        : ordinary(hash | Long.MIN_VALUE);
+  }
+
+  private static ProducerId ordinary(long hash) {
+    var id = new ProducerId(hash);
+    return id.isRepublisher() ? new ProducerId(hash ^ Long.lowestOneBit(TOP_BITS)) : id;
   }
 
   /** An identity for one run of one producer. */
@@ -23,6 +39,11 @@ public record ProducerId(long value) implements Comparable<ProducerId> {
   /** Both hashes below keep the sign. */
   public boolean isNamed() {
     return value < 0;
+  }
+
+  /** All who administer a topic share such a name, so that each orphaned record is stored once. */
+  public boolean isRepublisher() {
+    return (value & TOP_BITS) == REPUBLISHER_BITS;
   }
 
   /** The identity in the batches of one {@link NameClaim#incarnation} of this name. */
@@ -41,7 +62,7 @@ public record ProducerId(long value) implements Comparable<ProducerId> {
       MessageDigest sha = MessageDigest.getInstance("SHA-256");
       sha.update(ByteBuffer.allocate(Long.BYTES).putLong(value).array());
       long hash = ByteBuffer.wrap(sha.digest(suffix)).getLong();
-      return new ProducerId((hash & Long.MAX_VALUE) | (value & Long.MIN_VALUE));
+      return ordinary((hash & Long.MAX_VALUE) | (value & Long.MIN_VALUE));
     } catch (NoSuchAlgorithmException impossible) {
       throw new AssertionError(impossible);
     }

@@ -1,11 +1,14 @@
 package dev.keel.lab.cluster.scenario.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keel.client.ProducerOptions;
+import dev.keel.client.Receipt;
 import dev.keel.client.Start;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
 import dev.keel.common.NewRecord;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.access.AccessPolicy;
@@ -16,12 +19,15 @@ import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.DataRequest.Produce;
 import dev.keel.runtime.Plane;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Tokens that may produce to one topic cannot have each other's records dropped. */
 class ProducerOwnershipTest {
   private static final String TOPIC = "arrivals";
   private static final String RIGHT = "produce:topic:arrivals";
+  private static final String ADMIN = "admin:topic:arrivals";
+  private static final String REPUBLISHER = ProducerId.REPUBLISHER + "7-0";
 
   private final SecuredCluster secured = new SecuredCluster(3);
   private final SimCluster cluster = secured.cluster;
@@ -58,6 +64,38 @@ class ProducerOwnershipTest {
     assertThat(stored()).containsExactly("real");
   }
 
+  @Test
+  void administratorsShareTheNamesUnderWhichTheyRepublish() {
+    cluster.await(republish(secured.create("ann", RIGHT, ADMIN), "bill"));
+    cluster.await(republish(secured.create("bob", RIGHT, ADMIN), "bill"));
+    cluster.await(cluster.admin().split(TOPIC, Bytes.utf8("a")));
+    cluster.await(republish(secured.create("cy", RIGHT, ADMIN), "bill"));
+
+    assertThat(stored()).containsExactly("bill");
+  }
+
+  @Test
+  void nobodyElseMayUseThose() {
+    String secret = secured.create("attacker", RIGHT);
+    cluster.publish(TOPIC, "opening");
+    cluster.runFor(SecuredCluster.SPREAD);
+    ProducerId name = ProducerId.named(REPUBLISHER);
+    var toWriter = new TokenConnection(cluster, cluster.writerOf(TOPIC), Plane.CLIENTS, secret);
+
+    assertThatThrownBy(() -> cluster.await(republish(secret, "forged")))
+        .hasMessageContaining("lacks the right admin");
+    assertThat(toWriter.call(batchOf(name, "forged"))).isEqualTo(ErrorCode.FORBIDDEN);
+    // A gateway applies its caller's owner itself.
+    assertThat(name.ownedBy("attacker").isRepublisher()).isFalse();
+  }
+
+  private CompletableFuture<Receipt> republish(String secret, String value) {
+    return secured
+        .clientWith(secret)
+        .producer(ProducerOptions.DEFAULT.named(REPUBLISHER, 0))
+        .send(TOPIC, "a", value);
+  }
+
   private void sendAsBerth7(InternalClient client, String value) {
     cluster.await(
         client.producer(ProducerOptions.DEFAULT.named("berth-7", 0)).send(TOPIC, "a", value));
@@ -65,10 +103,14 @@ class ProducerOwnershipTest {
 
   private void sendWithId7(String secret, String value) {
     cluster.runFor(SecuredCluster.SPREAD);
+    new TokenConnection(cluster, cluster.writerOf(TOPIC), Plane.CLIENTS, secret)
+        .ask(batchOf(new ProducerId(7), value));
+  }
+
+  private Produce batchOf(ProducerId producer, String value) {
     RecordPacker packer = new RecordPacker(0);
     packer.add(NewRecord.of("a", value));
-    new TokenConnection(cluster, cluster.writerOf(TOPIC), Plane.CLIENTS, secret)
-        .ask(new Produce(segment.id(), new ProducerId(7), 0, new long[] {1}, packer.finish()));
+    return new Produce(segment.id(), producer, 0, new long[] {1}, packer.finish());
   }
 
   private List<String> stored() {
