@@ -322,6 +322,7 @@ final class DataPlane implements RpcHandler {
           case DataRequest.ReplicaTask task -> task.id();
           case Seek seek -> seek.segment();
           case DataRequest.GetCopyEnd get -> get.segment();
+          case DataRequest.StoreSettings change -> change.id();
           default -> null;
         };
     if (segment == null) {
@@ -356,6 +357,8 @@ final class DataPlane implements RpcHandler {
       case DataRequest.Sweep<?> sweep -> sweeper.answer(sweep, done);
       case DataRequest.Describe describe ->
           replicaHandler.describe(describe.descriptor(), describe.replyTo(done));
+      case DataRequest.StoreSettings change ->
+          replicaHandler.storeSettings(change, change.replyTo(done));
       case DataRequest.AuditCopy audit -> auditor.audit(audit.id(), audit.replyTo(done));
       case DataRequest.MeasureCopies measure ->
           replicaHandler.measureCopies(measure, measure.replyTo(done));

@@ -20,6 +20,7 @@ import dev.keel.protocol.wire.DataRequest.Replicate;
 import dev.keel.protocol.wire.DataRequest.SaveWatermarks;
 import dev.keel.protocol.wire.DataRequest.Seek;
 import dev.keel.protocol.wire.DataRequest.SeekEach;
+import dev.keel.protocol.wire.DataRequest.StoreSettings;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.storage.SegmentStore;
 import java.util.ArrayList;
@@ -142,6 +143,14 @@ public final class ReplicaRequestHandler {
 
   public void describe(SegmentDescriptor descriptor, Callback<Done> done) {
     context.describe(descriptor);
+    flushThen(done);
+  }
+
+  public void storeSettings(StoreSettings request, Callback<Done> done) {
+    SegmentDescriptor stored = SegmentDescriptor.decode(store.descriptor(request.id()));
+    if (stored != null) {
+      context.describe(stored.withSettings(request.settings(), request.settingsVersion()));
+    }
     flushThen(done);
   }
 

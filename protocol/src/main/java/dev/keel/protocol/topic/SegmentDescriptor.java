@@ -72,6 +72,19 @@ public record SegmentDescriptor(
         end);
   }
 
+  public SegmentDescriptor withSettings(TopicSettings changed, long version) {
+    return new SegmentDescriptor(
+        topic,
+        changed,
+        version,
+        layoutVersion,
+        segment,
+        predecessors,
+        hasNames,
+        possibleGaps,
+        sealedEnd);
+  }
+
   public Bytes encode() {
     return CODEC.encode(this);
   }

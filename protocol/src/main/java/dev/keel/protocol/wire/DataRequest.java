@@ -2,6 +2,7 @@ package dev.keel.protocol.wire;
 
 import dev.keel.common.Bytes;
 import dev.keel.common.Done;
+import dev.keel.common.TopicSettings;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.BootHistory;
 import dev.keel.protocol.cluster.DiskId;
@@ -271,6 +272,11 @@ public sealed interface DataRequest<R> extends Request<R> {
    */
   @Tag(145)
   record Describe(SegmentDescriptor descriptor) implements DataRequest<Done>, BetweenBrokers {}
+
+  /** Has a replica flush new settings in its descriptor of a sealed segment, if it has one. */
+  @Tag(146)
+  record StoreSettings(SegmentId id, TopicSettings settings, long settingsVersion)
+      implements DataRequest<Done>, BetweenBrokers {}
 
   /** A step of a vnode's recovery. A broker answers only once its map has the order. */
   sealed interface Sweep<R> extends DataRequest<R>, BetweenBrokers {

@@ -43,7 +43,6 @@ import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.search.SearchQuery;
 import dev.keel.protocol.search.TopicHit;
 import dev.keel.protocol.segment.Placement;
@@ -391,12 +390,9 @@ public final class TopicLeader {
                         request.topic(),
                         request.id(),
                         done,
-                        topic -> {
-                          Gather.<ActiveRange, Done>each(
-                              List.copyOf(topic.ranges()),
-                              (range, told) -> opener.spreadSettings(topic, range, told),
-                              results -> done.ok(describe(topic)));
-                        })));
+                        topic ->
+                            new SettingsSpread(context, opener, topic)
+                                .run(() -> done.ok(describe(topic))))));
   }
 
   private void delete(DeleteTopic request, Callback<Done> done) {

@@ -97,11 +97,6 @@ public final class SegmentOpener {
                     topic, range, SealReason.WRITER_FAILED, replaced -> done.fail(askAgain))));
   }
 
-  /** Gives a topic's new settings to a range's writer, and then to each replica that is up. */
-  public void spreadSettings(Topic topic, ActiveRange range, Callback<Done> done) {
-    progress(topic, range, told -> describe(topic, topic.rangeAt(range.keys().from()), done));
-  }
-
   /** Has each replica that is up store the segment's descriptor, even if it has no record yet. */
   public void describe(Topic topic, ActiveRange range, Callback<Done> done) {
     var describe = new DataRequest.Describe(topic.descriptorOf(range));
