@@ -98,7 +98,10 @@ final class SegmentCopies {
     return holders(copy -> copy.held() > end);
   }
 
-  /** Some copy must be intact up to {@code end}. The producers are left empty if none has them. */
+  /**
+   * Some copy must be intact up to {@code end}. The producers are left empty if none has them, and
+   * the size is 0 if each has a tail.
+   */
   RecoveryStep.Finding.Sealed sealedAt(long end) {
     List<DiskId> holders = holders(copy -> true);
     List<DiskId> replicas =
@@ -120,7 +123,11 @@ final class SegmentCopies {
             .orElseThrow();
     return new RecoveryStep.Finding.Sealed(
         SealedSegment.undated(
-            segment(), end, nearest.bytes(), nearest.lastTimestampMillis(), replicas),
+            segment(),
+            end,
+            nearest.end() == end ? nearest.bytes() : 0,
+            nearest.lastTimestampMillis(),
+            replicas),
         replicas.stream().filter(disk -> !complete.contains(disk)).toList(),
         nearest.end() == end ? nearest.lastSequences() : Map.of(),
         Map.of());

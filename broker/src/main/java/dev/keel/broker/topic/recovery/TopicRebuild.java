@@ -48,6 +48,7 @@ final class TopicRebuild {
   private static final class Scanned {
     final Map<ProducerId, Long> sequences = new LinkedHashMap<>();
     final Map<ProducerId, Long> unknownNames = new LinkedHashMap<>();
+    long bytes;
   }
 
   private final TopicContext context;
@@ -110,14 +111,15 @@ final class TopicRebuild {
 
   /**
    * A name's resend must not be stored twice. But a complete copy has forgotten its producers, and
-   * only the batches have the names that the survivor lacks.
+   * only the batches have the names that the survivor lacks, or the size without a tail.
    */
   private boolean needsScan(Finding.Sealed sealed) {
     long number = sealed.segment().id().number();
     Set<ProducerId> producers = sealed.lastSequences().keySet();
     if (scanned.contains(number)) {
       return false;
-    } else if (producers.isEmpty() && topic.producers().hasNames()) {
+    } else if (sealed.segment().bytes() == 0
+        || (producers.isEmpty() && topic.producers().hasNames())) {
       return true;
     }
     return sealed.segment().lastTimestampMillis() > nowMillis - LastNamedBatch.RESEND_MILLIS
@@ -127,6 +129,7 @@ final class TopicRebuild {
   }
 
   private void note(Batch batch, Scanned found) {
+    found.bytes += batch.records().length();
     found.sequences.put(batch.producer(), batch.lastSequence());
     if (batch.isNamed()
         && !topic.producers().knows(batch.producer())
@@ -139,8 +142,9 @@ final class TopicRebuild {
     SealedSegment segment = sealed.segment();
     if (from >= segment.end()) {
       List<Finding> findings = new ArrayList<>(remaining.removeFirst());
+      SealedSegment sized = segment.bytes() > 0 ? segment : segment.withBytes(found.bytes);
       findings.set(
-          0, new Finding.Sealed(segment, sealed.unfinished(), found.sequences, found.unknownNames));
+          0, new Finding.Sealed(sized, sealed.unfinished(), found.sequences, found.unknownNames));
       scanned.add(segment.id().number());
       remaining.addFirst(findings);
       adopt(done);

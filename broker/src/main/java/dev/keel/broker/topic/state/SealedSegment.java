@@ -68,6 +68,11 @@ public record SealedSegment(
         sealedByUptimeMillis);
   }
 
+  public SealedSegment withBytes(long size) {
+    return new SealedSegment(
+        segment, end, size, lastTimestampMillis, sealedByMillis, replicas, sealedByUptimeMillis);
+  }
+
   SealedSegment with(DiskId added) {
     return on(Stream.concat(replicas.stream(), Stream.of(added)).distinct());
   }

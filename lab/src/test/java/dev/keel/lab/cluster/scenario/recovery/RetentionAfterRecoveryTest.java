@@ -4,14 +4,17 @@ import static dev.keel.common.TopicSettings.UNLIMITED;
 import static dev.keel.lab.cluster.scenario.recovery.DoomedVnode.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.ProducerOptions;
 import dev.keel.client.Start;
 import dev.keel.common.Bytes;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.Incompressible;
+import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.keys.KeyRange;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -58,6 +61,35 @@ class RetentionAfterRecoveryTest {
     assertThat(firstWords()).contains("newest");
     publishKilobytes(busy, 20);
     assertThat(firstWords()).doesNotContain("newest");
+  }
+
+  @Test
+  void aFailedWritersTailDoesNotCountAsKept() {
+    cluster.createTopic(TOPIC, TopicSettings.DEFAULT.withRetention(UNLIMITED, 10_000));
+    vnode.publish(TOPIC, "a1");
+    SimBroker writer =
+        vnode
+            .rollUntil(
+                TOPIC,
+                on ->
+                    vnode.replicas().containsAll(on.subList(1, 3))
+                        && !vnode.replicas().contains(on.getFirst()))
+            .getFirst();
+    vnode.publish(TOPIC, "a2");
+    cluster.world().partition(List.of(writer.machine()), DoomedVnode.machinesOf(vnode.replicas()));
+    var hasty = ProducerOptions.DEFAULT.withTimeout(Duration.ofMillis(100));
+    var unused =
+        cluster.client().producer(hasty).send(TOPIC, "a", "tail " + Incompressible.text(20_000));
+    cluster.runFor(Duration.ofMillis(200));
+    writer.machine().cutPower();
+    vnode.rollUntil(TOPIC, on -> !vnode.replicas().containsAll(on));
+    vnode.publish(TOPIC, "a3");
+    writer.start();
+
+    loseAndRecover(false);
+
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(firstWords()).containsExactly("a1", "a2", "a3");
   }
 
   private void loseAndRecover(boolean survivor) {
