@@ -11,7 +11,9 @@ It was far less rare than that. With those seeds' storage settings, 20 of 24 scr
 2. A snapshot's chunks were rewritten before their log. If the log then became a new snapshot, one journal group held both the old snapshot and the new.
 
 **Fix:** a topic's name is in a snapshot once, and a group's log is rewritten before its chunks. With the first alone, one of the 24 runs still exhausted a reserve. With both none did, nor did 12 with 6,000 topics.
-The three seeds pass at their own commits, also when the fix is switched on only as the disks fill, so that the run is the same until then. One fresh seed found [259](259-deleted-files-come-back-on-a-full-disk.md).
+The three seeds pass at their own commits, also when the fix is switched on only as the disks fill, so that the run is the same until then.
+Of 154 fresh seeds from 7,000,000 that fill every disk with those settings, one failed, by [259](259-deleted-files-come-back-on-a-full-disk.md). With that fixed too, 121 from 7,100,000 with any settings passed.
+Three real brokers, each on a tmpfs of 900 MiB with 240,000 topics, were filled, killed and started, and a deletion freed its space in 3 s. The build without the fix passed that too, so the bug has been seen only at the simulator's sizes.
 
 The reserve is still an estimate. Metadata that grows by more than about half after something else has filled the device can exhaust it, and the broker then waits for space.
 
