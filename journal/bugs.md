@@ -253,10 +253,14 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [252](bugs/252-forged-ends-stall-the-control-loop.md) | A cursor with many forged ends kept a topic's leader busy | fixed |
 | [253](bugs/253-partial-skip-called-refused.md) | A group's skip that held in some topics was called refused | fixed |
 | [254](bugs/254-revocation-beside-an-empty-disk.md) | A revoked token worked again where an emptied broker made the majority | fixed |
+| [255](bugs/255-recovery-brings-back-an-old-retention.md) | A vnode's recovery brought back an old retention, which deleted intact records | fixed |
+| [256](bugs/256-republish-under-another-token.md) | `keel orphans republish` stored the records twice if it was repeated under another token | fixed |
+| [257](bugs/257-size-retention-after-a-recovery.md) | After a vnode's recovery, retention by size deleted some of the newest records | fixed |
 | [259](bugs/259-deleted-files-come-back-on-a-full-disk.md) | After a power cut, deleted files came back onto a full disk, and the broker could not start | fixed |
 | [260](bugs/260-blocked-log.md) | A broker whose standard error blocked hung, and its clients never left it | fixed |
 | [261](bugs/261-small-records-called-too-large.md) | A named Java producer called the records before an oversized one too large | fixed |
 | [262](bugs/262-restore-over-the-live-files.md) | The guide let a backup be unpacked over the live files | fixed |
+| [263](bugs/263-tail-counted-as-kept.md) | After a vnode's recovery, retention by size counted a failed writer's tail as kept | fixed |
 
 ## Before the numbered list
 
