@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimClient;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +57,34 @@ class RecutResendTest extends IdempotentProducerScenario {
 
     assertThat(answer(connect(), 0, sequence, keys.split(" ", -1))).isNotEqualTo(Errors.NONE);
     assertThat(stored()).containsExactly("a", "b", "c");
+  }
+
+  /** It uses up numbers for records that it fails by itself, and never begins a new epoch. */
+  @Test
+  void itGoesOnBeyondNumbersThatItNeverSent() {
+    cluster.createTopic(TOPIC);
+    answer(connect(), 0, 0, "a");
+
+    int sequence = 10;
+    while (sequence < 30 && answer(connect(), 0, sequence++, "b") != Errors.NONE) {
+      cluster.runFor(Duration.ofSeconds(5));
+    }
+
+    assertThat(answer(connect(), 0, 1, "late")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    assertThat(stored()).containsExactlyInAnyOrder("a", "b");
+  }
+
+  @Test
+  void butAGapThatWasFilledDoesNotCountTowardsTheNext() {
+    cluster.createTopic(TOPIC);
+    ProduceResponder old = connect();
+    answer(old, 0, 0, "a");
+    IntStream.range(2, 7).forEach(sequence -> answer(connect(), 0, sequence, "early"));
+    IntStream.range(1, 7).forEach(sequence -> answer(old, 0, sequence, "b"));
+    cluster.runFor(Duration.ofMinutes(2));
+
+    assertThat(answer(connect(), 0, 8, "d")).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(answer(old, 0, 7, "c")).isEqualTo(Errors.NONE);
   }
 
   /** Only the first record of such an old batch can be compared. */

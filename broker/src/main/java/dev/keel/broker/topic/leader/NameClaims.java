@@ -50,7 +50,9 @@ final class NameClaims {
 
   void claim(Topic topic, ClaimName request, Callback<NameClaim> done) {
     long nowNanos = context.loop().nanoTime();
-    boolean gapHasLasted = gaps.hasLasted(request, nowNanos);
+    NamedProducer named = topic.producers().named(request.name());
+    long next = named == null ? 0 : named.next();
+    boolean gapHasLasted = gaps.hasLasted(request, next, nowNanos);
     Result<NameClaim> answer = topic.producers().answerWithoutChange(request, gapHasLasted);
     if (request.first() < 1 || request.first() > MAX_SEQUENCE) {
       done.refuse(ErrorCode.BAD_REQUEST, "The sequence number is out of range.");
@@ -59,7 +61,7 @@ final class NameClaims {
     } else if (request.rules().topic() != null && !topic.id().equals(request.rules().topic())) {
       done.fail(SequenceRules.TOPIC_REMADE);
     } else if (answer != null) {
-      done.complete(gaps.review(request, answer, nowNanos));
+      done.complete(gaps.review(request, next, answer, nowNanos));
     } else {
       var command =
           new TopicCommand.Claim(
