@@ -156,7 +156,8 @@ What the logs say of the misses:
 - **The worst of the Kafka producers' other misses, 3.4 and 3.7 s, have both causes.** The failovers were quick: at the cut, the segments were sealed after 0.6 s, and the producers were dropped after 1.0 s.
   Both times they moved to a broker that had just restarted, and were first answered there together, about 2 s later. Its listener's thread ran for 0.3 s and waited as long. On a fresh cluster on the same cores,
   two listeners' first records took 0.5 and 0.8 s, against 0.1 later, and the first metadata 0.4 s. About a second is not accounted for.
-- **Kafka's Java producer then catches up slowly.** Its driver has batches of 2 KiB, so it needs about 20 a second, and a listener stores them one by one once they take over 20 ms. That fits its backlogs in 360006 and 360013, but was not tested apart.
+- **Kafka's Java producer then catches up slowly.** Its driver has batches of 2 KiB, so it needs about 20 a second, and a listener stores them one by one once they take over 20 ms. That fits its backlogs in 360006 and 360013.
+  [Tested apart](kafka-listener/backlog.txt), with slow flushes, a backlog did not lower its throughput: it kept up with 54 records a second, and stored 44 to 59 when far behind. At 35 it made up an outage of 10 s in 45 s, and nothing failed. So it catches up with whatever it has to spare.
 
 ## At e1d4b1fd
 
