@@ -18,6 +18,10 @@ saved each other's watermarks (`CommitWitnesses`, MicroRaft's patch 30), [as a r
 **Fix, for a volume that is restored on the same machine:** nothing within the volume can show it, so the broker also writes its watermark to a file in its user's cache directory (`OffVolumeWatermark`), before anything is acknowledged by two replicas alone.
 A volume that is behind that file waits for every broker, as copied files do. The file is not flushed: if a power cut takes it, it accuses nobody.
 
+**Fix, for a topic whose creation was taken back:** its copies looked like a deleted topic's, and the witness discarded them. Now a vnode remembers 256 deleted topics, and the highest layout version among those that it has forgotten (`DeletedTopics`).
+A copy with a higher version, of a topic that is neither there nor remembered, was never in this history. It is listed as an orphaned tail, and the topic does not come back.
+Left: it is still discarded if the vnode deletes more than 256 other new topics before the witness's audit. And by reading, a recovery with no survivor takes such copies for a topic, and may prefer it to a later one of its name, whose copies it keeps but does not list.
+
 **Open:** if that file is restored too, or is missing: a snapshot of the whole machine, a volume in a new machine, or in a container with no volume for that file, or a power cut just before the restore. Take brokers A, B and C, with C cut off from time *t*.
 
 1. A and B crash at *t*. A never returns. B restarts, and C is heard again.
@@ -30,11 +34,12 @@ Run 1 has only the faults that the brief names, and run 2 needs an operator to d
 The other choice was tried: with every start waiting for the whole roster, 22 of the 100 simulated runs from seed 4,100,100 never recovered (`100 runs, 9863 simulated seconds, 22 violations`). It was undone, as the worse bug.
 Acknowledging only once a third broker has the watermark would stop three brokers whenever one is down. Putting the records back when A returns would break their keys' order.
 
-What could be done is done: a start waits for every peer that seems alive, [no position](98-late-rollback-reuses-positions.md) or [segment's number](180-witness-of-a-rollback-crashes.md) is used twice, and the records are kept and listed as an orphaned tail once the witness returns, unless their topic's creation was taken back too: no vnode remembers a deleted topic, so its copies look the same, and are discarded.
+What could be done is done: a start waits for every peer that seems alive, [no position](98-late-rollback-reuses-positions.md) or [segment's number](180-witness-of-a-rollback-crashes.md) is used twice, and the records are kept and listed as an orphaned tail once the witness returns.
 The replicas of a Raft group then [settle on one history](217-diverged-replicas.md). So does [the map](230-map-taken-back.md), and [deletions are undone](229-retention-taken-back.md). [Moves of replicas](248-move-taken-back.md) that were taken back leave more behind.
 
-**Test:** `CopiedDirectoryTest`, for files and for a volume, `CopiedDirectoryAmongManyTest`, `DirectoryStampTest` and `RolledBackRaftEntryTest`. For a whole machine, `LateRollbackTest.theLogKeepsThoseRecords` is expected to fail, and so is `AfterALateRollbackTest.theRecordsOfATopicWhoseCreationWasTakenBackAreListed`. `RolledBackDiskTest` is its control, with the witness up.
+**Test:** `CopiedDirectoryTest`, for files and for a volume, `CopiedDirectoryAmongManyTest`, `DirectoryStampTest` and `RolledBackRaftEntryTest`. For a whole machine, `LateRollbackTest.theLogKeepsThoseRecords` is expected to fail. `RolledBackDiskTest` is its control, with the witness up. For a topic's creation, the first three of `AfterALateRollbackTest`, and `DeletedTopicsTest`.
 
 **Cost:** a directory that was moved by copying, or whose files were given another owner, mode or label, waits at one start for all brokers, even lost ones that are not yet rebuilt, or for an operator. So do the volumes of a whole cluster that is restored in place.
 A Raft commit takes as long as the slowest voter, and not the median. With a voter away it takes one more round trip and fsync, and the first waits up to 40 ms more. On the simulator a busy vnode's commit now takes 5.1 ms, where it took under 5. It was not measured on real disks.
-Format: two more files, and one outside the data directory. Protocol: two Raft messages.
+An audit asks twice about a deleted topic's copies.
+Format: two more files, and one outside the data directory; up to 5 KB in a vnode's snapshot, and a field in a tail. Protocol: two Raft messages, and a topic's name and version in `FindNeededCopies`.

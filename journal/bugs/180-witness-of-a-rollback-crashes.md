@@ -11,7 +11,7 @@ The restored disk went on serving for 105 s after the first, and the cluster did
 **Fix:** a history that follows a rollback begins with a new leader. So each leader numbers the segments of the topics that it has inherited from a random way ahead, of up to 2^27 (`NumberGaps`).
 Nothing but chance can tell two histories from the same disks apart, so a number can still repeat: about once in 2^27 late rollbacks, for each segment that was taken back.
 The topic remembers the numbers that it skipped (`SkippedSegmentNumbers`). A copy that has one is not discarded, and the audit after its broker's next start lists it as an orphaned tail.
-If the rollback takes back the creation of the topic itself, its copies count as those of a deleted topic, and are discarded. That is part of 109.
+So it does if the rollback takes back the creation of the topic itself, since a later fix of 109.
 
 **Test:** `ReusedSegmentNumberTest`. In its control the rollback takes back only records.
 

@@ -1,22 +1,26 @@
 package dev.keel.broker.segment;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Vnode;
+import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
-import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.SegmentDescriptor;
 import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies;
+import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies.Described;
 import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies.Needed;
 import dev.keel.storage.SegmentStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -31,9 +35,10 @@ import java.util.stream.Stream;
  * been away for days.
  *
  * <p>Every vnode is asked, since the store does not know which one owns a segment, and answers
- * after a ReadIndex round. The answer of the topic's owner is enough; a topic is known to be
- * deleted only once all have answered. A vnode that needs a copy again after that has it completed,
- * which either cancels the audit or fills the copy anew.
+ * after a ReadIndex round. The answer of the topic's owner is enough; a topic is known to be gone
+ * only once all have answered, and its copies are then asked about again with their descriptors,
+ * since a rollback may have taken back its creation. A vnode that needs a copy again after that has
+ * it completed, which either cancels the audit or fills the copy anew.
  */
 public final class CopyAuditor {
   private static final int COPIES_AT_ONCE = 500;
@@ -54,7 +59,7 @@ public final class CopyAuditor {
   private final Map<SegmentId, Long> auditing = new LinkedHashMap<>();
 
   /** The copies whose vnodes need their descriptors, to list them as orphaned tails. */
-  private final Set<SegmentId> neverOpened = new HashSet<>();
+  private final Set<SegmentId> toDescribe = new HashSet<>();
 
   private boolean inFlight;
   private boolean onRoster;
@@ -158,22 +163,30 @@ public final class CopyAuditor {
     private final List<Asked> batch;
     private final List<SegmentId> copies = List.copyOf(auditing.keySet());
     private final Set<TopicId> unclaimed = new HashSet<>();
-    private final List<Segment> unheardOf =
-        copies.stream()
-            .flatMap(copy -> Stream.ofNullable(SegmentDescriptor.decode(store.descriptor(copy))))
-            .filter(
-                copy -> neverOpened.remove(copy.segment().id()) || context.predatesRecovery(copy))
-            .map(SegmentDescriptor::segment)
-            .toList();
+    private final List<Described> unheardOf = new ArrayList<>();
+
+    /** The copies whose descriptors no vnode is given this time. */
+    private final Set<SegmentId> undescribed = new HashSet<>();
+
     private boolean over;
 
     Inquiry(List<Asked> batch) {
-      this.batch = batch;
-      copies.forEach(copy -> unclaimed.add(copy.topic()));
+      this.batch = new ArrayList<>(batch);
+      for (SegmentId copy : copies) {
+        unclaimed.add(copy.topic());
+        SegmentDescriptor stored = SegmentDescriptor.decode(store.descriptor(copy));
+        if (stored != null && (toDescribe.remove(copy) || context.predatesRecovery(stored))) {
+          unheardOf.add(new Described(stored.topic(), stored.layoutVersion(), stored.segment()));
+        } else if (stored != null) {
+          undescribed.add(copy);
+        }
+      }
     }
 
     void begin() {
       Ring ring = context.router().ring();
+      Map<VnodeId, List<Described>> byOwner =
+          unheardOf.stream().collect(groupingBy(copy -> ring.ownerOf(copy.topic().value())));
       Gather.<Vnode, Needed>all(
           copies.isEmpty() ? List.of() : ring.vnodes(),
           (vnode, answered) ->
@@ -181,7 +194,11 @@ public final class CopyAuditor {
                   .router()
                   .call(
                       new FindNeededCopies(
-                          vnode.id(), context.self(), copies, ring.lastHashOf(vnode), unheardOf),
+                          vnode.id(),
+                          context.self(),
+                          copies,
+                          ring.lastHashOf(vnode),
+                          byOwner.getOrDefault(vnode.id(), List.of())),
                       REQUEST_TIMEOUT,
                       result -> {
                         if (!over && result instanceof Result.Ok<Needed>(var answer)) {
@@ -195,7 +212,7 @@ public final class CopyAuditor {
     private void hear(Needed answer) {
       answer.segments().forEach(auditing::remove);
       for (SegmentId copy : answer.neverOpened()) {
-        if (neverOpened.add(copy)) {
+        if (toDescribe.add(copy)) {
           asked.add(new Asked(copy, result -> passIncomplete |= result instanceof Result.Failed));
         }
       }
@@ -216,11 +233,24 @@ public final class CopyAuditor {
                     unclaimed.contains(copy.topic())
                         && context.predatesRecovery(
                             SegmentDescriptor.decode(store.descriptor(copy))));
+        askAgainIfTopicIsGone(unknown);
         discardUnneeded(batch, unknown);
         auditing.clear();
         inFlight = false;
         auditAsked();
       }
+    }
+
+    private void askAgainIfTopicIsGone(Set<TopicId> unknown) {
+      undescribed.removeIf(
+          copy ->
+              !auditing.containsKey(copy)
+                  || !unclaimed.contains(copy.topic())
+                  || unknown.contains(copy.topic()));
+      auditing.keySet().removeAll(undescribed);
+      toDescribe.addAll(undescribed);
+      batch.stream().filter(each -> undescribed.contains(each.segment())).forEach(asked::add);
+      batch.removeIf(each -> undescribed.contains(each.segment()));
     }
   }
 

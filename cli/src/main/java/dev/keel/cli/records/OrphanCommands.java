@@ -88,8 +88,9 @@ public final class OrphanCommands {
           // once.
           long from = orphans.position();
           long beginning = orphans.afterLastLeftOut();
+          SegmentId segment = tails.getFirst().segment();
           String name =
-              ProducerId.REPUBLISHER + tails.getFirst().segment().number() + "-" + beginning;
+              ProducerId.REPUBLISHER + segment.topic() + "-" + segment.number() + "-" + beginning;
           try (Producer producer =
               client.producer(ProducerOptions.DEFAULT.named(name, from - beginning))) {
             orphans.readIntact(records -> publish(producer, records));

@@ -142,12 +142,20 @@ public sealed interface VnodeRequest<R> extends Request<R>
    * Asks which of a broker's copies this vnode needs.
    *
    * @param unheardOf those of the copies that their vnode may never have heard of: it has said so,
-   *     or they are older than its recovery
+   *     or they are older than its recovery, or no vnode has their topic. Each goes only to the
+   *     vnode that has its topic's name
    */
   @Tag(430)
   record FindNeededCopies(
-      VnodeId vnode, DiskId holder, List<SegmentId> copies, long lastHash, List<Segment> unheardOf)
+      VnodeId vnode,
+      DiskId holder,
+      List<SegmentId> copies,
+      long lastHash,
+      List<Described> unheardOf)
       implements ById<FindNeededCopies.Needed>, BetweenBrokers {
+    /** Part of a copy's descriptor. */
+    public record Described(TopicName topic, long layoutVersion, Segment segment) {}
+
     /**
      * The answer.
      *

@@ -31,7 +31,7 @@ final class ResendFencing {
 
   void fence(FenceResends request, Callback<Done> done) {
     done.<Topic>delegateFailure(topic -> raiseFloors(topic, request, done))
-        .complete(context.topics().find(request.topic(), request.tail().segment().topic()));
+        .complete(context.topics().find(request.topic()));
   }
 
   private void raiseFloors(Topic topic, FenceResends request, Callback<Done> done) {

@@ -273,7 +273,7 @@ public final class TopicLeader {
   private void serve(TopicRequest<?> request, Callback<?> done) {
     switch (request) {
       case CountDeletions count ->
-          count.replyTo(done).ok(new CountDeletions.Count(context.topics().deletions()));
+          count.replyTo(done).ok(new CountDeletions.Count(context.topics().deleted().count()));
       case CreateTopic create -> create(create, create.replyTo(done));
       case AlterTopic alter -> alter(alter, alter.replyTo(done));
       case DeleteTopic delete -> delete(delete, delete.replyTo(done));

@@ -50,6 +50,9 @@ public final class ArcRebuild {
             names -> {
               context.topics().all().forEach(topic -> note(topic.id(), topic.name()));
               names.forEach(this::note);
+              // Their copies stay orphaned tails, and must not displace a topic of the same name.
+              Set<TopicId> takenBack = context.topics().tails().takenBackTopics();
+              remaining.values().forEach(namesakes -> namesakes.removeAll(takenBack));
               rebuildNext(done);
             }));
   }

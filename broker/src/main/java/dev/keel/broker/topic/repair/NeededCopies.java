@@ -21,6 +21,7 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.wire.DataRequest.ConfirmCopies;
 import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies;
+import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies.Described;
 import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies.Needed;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -43,7 +45,7 @@ public final class NeededCopies {
   private final TopicStateMachine topics;
   private final DiskId holder;
   private final List<SegmentId> copies;
-  private final List<Segment> unheardOf;
+  private final List<Described> unheardOf;
   private final Set<SegmentId> needed = new LinkedHashSet<>();
   private final Set<SegmentId> neverOpened = new LinkedHashSet<>();
   private final Set<TopicId> owned = new LinkedHashSet<>();
@@ -64,14 +66,13 @@ public final class NeededCopies {
   /** Must follow a ReadIndex round. */
   public void find(Callback<Needed> done) {
     Map<TopicId, List<Finding>> tails = new LinkedHashMap<>();
-    for (Segment segment : unheardOf) {
-      if (isUnknown(segment)) {
-        tails
-            .computeIfAbsent(segment.id().topic(), absent -> new ArrayList<>())
-            .add(
-                new Finding.Tail(
-                    new PossibleTail(segment.id(), holder, segment.start(), List.of())));
-      }
+    for (Described copy : unheardOf) {
+      tailOf(copy)
+          .ifPresent(
+              tail ->
+                  tails
+                      .computeIfAbsent(tail.segment().topic(), absent -> new ArrayList<>())
+                      .add(new Finding.Tail(tail)));
     }
     Gather.<TopicId, Done>all(
         List.copyOf(tails.keySet()),
@@ -85,21 +86,34 @@ public final class NeededCopies {
         done.delegateFailure(all -> checkCopies(done)));
   }
 
-  /** All of such a copy is an orphaned tail, unless retention has passed it. */
-  private boolean isUnknown(Segment segment) {
+  /** All of a copy is an orphaned tail, if the vnode has never had its segment or its topic. */
+  private Optional<PossibleTail> tailOf(Described copy) {
+    Segment segment = copy.segment();
     SegmentId id = segment.id();
     Topic topic = topics.find(id.topic());
-    return topic != null
-        && mayBeUnknown(topic, id)
-        && topics.sealed(id) == null
-        && !topics.tails().isHeldBy(holder, id)
-        && !topics.replicaTasks().hasPendingTask(holder, id)
+    if (topics.tails().isHeldBy(holder, id) || topics.replicaTasks().hasPendingTask(holder, id)) {
+      return Optional.empty();
+    }
+    if (topic == null) {
+      return topics.deleted().mayInclude(id.topic(), copy.layoutVersion())
+          ? Optional.empty()
+          : Optional.of(PossibleTail.ofTakenBackTopic(copy.topic(), segment, holder));
+    }
+    return isUnknown(topic, segment)
+        ? Optional.of(new PossibleTail(id, holder, segment.start(), List.of()))
+        : Optional.empty();
+  }
+
+  /** Not once retention has passed it. */
+  private boolean isUnknown(Topic topic, Segment segment) {
+    return mayBeUnknown(topic, segment.id())
+        && topics.sealed(segment.id()) == null
         && KeySet.of(segment.keys()).select(topic.floor()).lowest() <= segment.start();
   }
 
   private void checkCopies(Callback<Needed> done) {
     copies.forEach(this::checkMetadata);
-    unheardOf.forEach(segment -> neverOpened.remove(segment.id()));
+    unheardOf.forEach(copy -> neverOpened.remove(copy.segment().id()));
     Map<DiskId, Map<SegmentId, Long>> questions = new LinkedHashMap<>();
     for (SealedSegment segment : unlisted) {
       segment.replicas().stream()
@@ -118,6 +132,9 @@ public final class NeededCopies {
 
   private void checkMetadata(SegmentId id) {
     Topic topic = topics.find(id.topic());
+    if (topics.tails().isHeldBy(holder, id)) {
+      needed.add(id);
+    }
     if (topic == null) {
       return;
     }
@@ -131,7 +148,6 @@ public final class NeededCopies {
     }
     if ((sealed == null ? mayBeUnknown(topic, id) : sealed.replicas().contains(holder))
         || topic.rangeOf(id).isPresent()
-        || topics.tails().isHeldBy(holder, id)
         || topics.replicaTasks().isCompleting(holder, id)) {
       needed.add(id);
     }

@@ -6,6 +6,8 @@ import dev.keel.protocol.segment.TopicId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,14 @@ public final class PossibleTails {
 
   public @Nullable PossibleTail find(DiskId holder, SegmentId segment) {
     return byHolder.getOrDefault(holder, Map.of()).get(segment);
+  }
+
+  /** The topics that have tails, and whose creation a rollback has taken back. */
+  public Set<TopicId> takenBackTopics() {
+    return all()
+        .filter(tail -> tail.takenBackTopic() != null)
+        .map(tail -> tail.segment().topic())
+        .collect(Collectors.toSet());
   }
 
   /** The lowest number among the segments of a topic that a disk must keep for their tails. */

@@ -41,8 +41,12 @@ final class RecoveryApplier {
               declare.settings());
       case RecoveryStep.Adopt adopt -> {
         // A returning broker's tails come while the vnode serves, so the topic may be gone.
-        if (topic != null) {
-          adopt.findings().forEach(finding -> adopt(topic, finding));
+        for (Finding finding : adopt.findings()) {
+          if (topic != null) {
+            adopt(topic, finding);
+          } else if (finding instanceof Finding.Tail(var tail) && tail.takenBackTopic() != null) {
+            topics.tails().put(tail);
+          }
         }
       }
       case RecoveryStep.Reopen reopen -> reopen(requireNonNull(topic), reopen);

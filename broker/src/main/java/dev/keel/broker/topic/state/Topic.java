@@ -394,6 +394,10 @@ public final class Topic {
         step.predecessors());
   }
 
+  long layoutVersion() {
+    return layoutVersion;
+  }
+
   void noteLayoutChange(long version, boolean split) {
     splits += split ? 1 : 0;
     layoutVersion = version;

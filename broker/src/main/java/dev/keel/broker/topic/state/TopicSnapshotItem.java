@@ -20,7 +20,8 @@ import java.util.List;
  */
 public sealed interface TopicSnapshotItem {
   @Tag(1)
-  record Counters(long layoutVersion, long deletions, long floor) implements TopicSnapshotItem {}
+  record Counters(long layoutVersion, DeletedTopics deleted, long floor)
+      implements TopicSnapshotItem {}
 
   @Tag(149)
   record Clock(VnodeClock clock) implements TopicSnapshotItem {}

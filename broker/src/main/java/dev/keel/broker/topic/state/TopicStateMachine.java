@@ -68,7 +68,7 @@ public final class TopicStateMachine {
    */
   private long layoutVersion;
 
-  private long deletions;
+  private DeletedTopics deleted = DeletedTopics.NONE;
   private long counterFloor;
   private VnodeClock clock = VnodeClock.NEW;
 
@@ -117,9 +117,8 @@ public final class TopicStateMachine {
             .noneMatch(replica -> replicaTasks.hasPendingTask(replica, segment.id()));
   }
 
-  /** How many topics this vnode has ever deleted. */
-  public long deletions() {
-    return deletions;
+  public DeletedTopics deleted() {
+    return deleted;
   }
 
   /** All numbers and versions from before the vnode's last recovery are below this. */
@@ -130,7 +129,7 @@ public final class TopicStateMachine {
   public void skipCountersTo(long floor) {
     counterFloor = floor;
     layoutVersion = Math.max(layoutVersion, floor);
-    deletions = Math.max(deletions, floor);
+    deleted = deleted.afterRecovery(floor);
   }
 
   long nextLayoutVersion() {
@@ -147,19 +146,22 @@ public final class TopicStateMachine {
 
   /** The tails that await an operator. */
   public List<OrphanedTail> orphanedTails() {
-    return tails.all().filter(PossibleTail::isOrphaned).map(this::describe).toList();
+    return tails
+        .all()
+        .filter(PossibleTail::isOrphaned)
+        .map(tail -> tail.describe(topicOf(tail)))
+        .toList();
   }
 
   /** The whole tail must match, or a caller could name any topic's under the name of its own. */
   public boolean lists(OrphanedTail orphaned) {
     PossibleTail tail = tails.find(orphaned.holder(), orphaned.segment());
-    return tail != null && tail.isOrphaned() && describe(tail).equals(orphaned);
+    return tail != null && tail.isOrphaned() && tail.describe(topicOf(tail)).equals(orphaned);
   }
 
-  private OrphanedTail describe(PossibleTail tail) {
-    TopicName topic = requireNonNull(find(tail.segment().topic())).name();
-    return new OrphanedTail(
-        topic, tail.segment(), tail.from(), tail.to(), tail.holder(), tail.isRevived());
+  private TopicName topicOf(PossibleTail tail) {
+    TopicName takenBack = tail.takenBackTopic();
+    return takenBack != null ? takenBack : requireNonNull(find(tail.segment().topic())).name();
   }
 
   public Result<Topic> find(TopicName name) {
@@ -247,7 +249,7 @@ public final class TopicStateMachine {
               ErrorCode.CONFLICT,
               "Topic '" + create.topic() + "' exists with other settings: alter it instead.");
     }
-    if (create.deletions() != deletions) {
+    if (create.deletions() != deleted.count()) {
       return Result.refused(
           ErrorCode.CONFLICT,
           "A topic was deleted while '"
@@ -292,7 +294,7 @@ public final class TopicStateMachine {
   void remove(Topic topic, List<CopySummary> ends) {
     byName.remove(topic.name());
     byId.remove(topic.id());
-    deletions++;
+    deleted = deleted.with(topic.id(), topic.layoutVersion());
     producers.deleted(topic, ends);
     verdicts.discardAllOf(topic.id());
     replicaTasks.deleteTopic(topic.id(), topic.disks());
@@ -529,12 +531,12 @@ public final class TopicStateMachine {
   public TopicStateMachine select(Predicate<TopicName> chosen, boolean withDeleted) {
     TopicStateMachine side = new TopicStateMachine(packing);
     side.layoutVersion = layoutVersion;
-    side.deletions = deletions;
+    side.deleted = deleted;
     side.counterFloor = counterFloor;
     side.clock = clock;
     producers.copyTo(side.producers, chosen);
     all().stream().filter(topic -> chosen.test(topic.name())).forEach(side::add);
-    tails.all().filter(tail -> side.find(tail.segment().topic()) != null).forEach(side.tails::put);
+    tails.all().filter(tail -> chosen.test(topicOf(tail))).forEach(side.tails::put);
     for (DiskId replica : replicaTasks.replicasWithTasks()) {
       replicaTasks.tasksOf(replica).stream()
           .filter(
@@ -548,7 +550,7 @@ public final class TopicStateMachine {
   }
 
   public void save(Consumer<TopicSnapshotItem> out) {
-    out.accept(new TopicSnapshotItem.Counters(layoutVersion, deletions, counterFloor));
+    out.accept(new TopicSnapshotItem.Counters(layoutVersion, deleted, counterFloor));
     out.accept(new TopicSnapshotItem.Clock(clock));
     byName.values().forEach(topic -> topic.save(out));
     producers.save(out);
@@ -561,7 +563,7 @@ public final class TopicStateMachine {
     switch (item) {
       case TopicSnapshotItem.Counters counters -> {
         layoutVersion = counters.layoutVersion();
-        deletions = counters.deletions();
+        deleted = counters.deleted();
         counterFloor = counters.floor();
       }
       case TopicSnapshotItem.Clock(var saved) -> clock = saved;

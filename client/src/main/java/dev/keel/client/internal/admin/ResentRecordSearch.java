@@ -10,9 +10,11 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.LastNamedBatch;
 import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.wire.TopicRequest.FenceResends;
 import dev.keel.protocol.wire.TopicRequest.FindResent;
+import dev.keel.protocol.wire.TopicRequest.IdentifyTopic;
 import dev.keel.protocol.wire.TopicRequest.ReadOrphans;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -88,17 +90,25 @@ final class ResentRecordSearch {
     }
   }
 
+  /** A rollback may have taken back the tail's topic. Then all of its namesake is searched. */
   private void search() {
+    session.call(
+        new IdentifyTopic(tail.topic()), done.delegateFailure(topic -> search(topic.id())));
+  }
+
+  private void search(TopicId topic) {
+    long from = topic.equals(tail.segment().topic()) ? tail.from() : 0;
     search(
+        topic,
         lastSequences.isEmpty()
             ? StepFunction.NONE
             : new StepFunction.Builder()
-                .add(keyHashes.getMin(), keyHashes.getMax() + 1, tail.from())
+                .add(keyHashes.getMin(), keyHashes.getMax() + 1, from)
                 .build(),
         Long.MAX_VALUE);
   }
 
-  private void search(StepFunction from, long firstMillis) {
+  private void search(TopicId topic, StepFunction from, long firstMillis) {
     if (from.isEmpty()) {
       match();
       return;
@@ -106,11 +116,11 @@ final class ResentRecordSearch {
     long span = named.isEmpty() ? SPAN_MILLIS : NAMED_SPAN_MILLIS;
     long untilMillis = Math.min(firstMillis, Long.MAX_VALUE - span) + span;
     session.call(
-        new FindResent(tail.topic(), tail.segment().topic(), lastSequences, from, untilMillis),
+        new FindResent(tail.topic(), topic, lastSequences, from, untilMillis),
         done.delegateFailure(
             page -> {
               page.batches().forEach(this::noteResends);
-              search(page.next(), Math.min(firstMillis, page.timestampMillis()));
+              search(topic, page.next(), Math.min(firstMillis, page.timestampMillis()));
             }));
   }
 

@@ -2,6 +2,7 @@ package dev.keel.lab.benchmark.age;
 
 import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.broker.topic.state.ActiveRange;
+import dev.keel.broker.topic.state.DeletedTopics;
 import dev.keel.broker.topic.state.SealedSegment;
 import dev.keel.broker.topic.state.SegmentPage;
 import dev.keel.broker.topic.state.TopicSnapshotItem;
@@ -48,7 +49,7 @@ record AgedVnodeState(AgePlan plan, List<DiskId> disks, long nowMillis) {
 
   List<Bytes> snapshot() {
     var state = new VnodeState(PACKING, () -> {});
-    state.topics().restore(new TopicSnapshotItem.Counters(1, 0, 0));
+    state.topics().restore(new TopicSnapshotItem.Counters(1, DeletedTopics.NONE, 0));
     long uptimeMillis = Duration.ofDays(plan.days()).toMillis();
     state.topics().restore(new TopicSnapshotItem.Clock(VnodeClock.NEW.raisedTo(uptimeMillis)));
     IntStream.range(0, TOPICS)

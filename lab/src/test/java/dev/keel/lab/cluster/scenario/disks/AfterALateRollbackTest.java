@@ -1,19 +1,23 @@
 package dev.keel.lab.cluster.scenario.disks;
 
+import static dev.keel.lab.cluster.harness.SimCluster.valuesOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.Start;
 import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.client.internal.admin.VnodeRecoveries;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.cluster.Ring;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.simulator.Drive;
 import dev.keel.simulator.World;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -35,7 +39,6 @@ class AfterALateRollbackTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 109, with = "orphaned tails")
   void theRecordsOfATopicWhoseCreationWasTakenBackAreListed() {
     takeBack(
         () -> {
@@ -44,6 +47,54 @@ class AfterALateRollbackTest {
         });
 
     assertThat(status().orphanedTails()).as("orphaned tails").isNotEmpty();
+  }
+
+  @Test
+  void theyAreKeptThroughSplitsAndRestartsUntilTheyAreDiscarded() {
+    takeBack(() -> createWith("d1"), () -> createWith("d2"));
+    cluster.await(cluster.admin().splitAllVnodes());
+    cluster.brokers().forEach(SimBroker::restart);
+    cluster.runFor(Duration.ofMinutes(1));
+
+    OrphanedTail tail = status().orphanedTails().getFirst();
+    assertThat(valuesOf(cluster.await(cluster.admin().readOrphans(tail, tail.from()))))
+        .containsExactly("d1");
+    assertThat(cluster.await(cluster.admin().findResent(tail))).isEmpty();
+    assertThat(cluster.readValues("departures", Start.EARLIEST)).containsExactly("d2");
+
+    cluster.await(cluster.admin().discardOrphans(tail));
+    witness.restart();
+    cluster.runFor(Duration.ofMinutes(1));
+    assertThat(status().orphanedTails()).isEmpty();
+  }
+
+  @Test
+  void theyDoNotDisplaceATopicOfTheSameNameWhenTheVnodeIsRecovered() {
+    takeBack(
+        () -> {
+          cluster.createTopic("raises-the-layout-version");
+          createWith("d1");
+        },
+        () -> createWith("d2"));
+    cluster.awaitStatus(status -> status.underReplicated() == 0);
+    cluster.addBroker();
+    cluster.addBroker();
+    cluster.runFor(Duration.ofSeconds(30));
+    TopicId live = cluster.describe("departures").id();
+    restored.machine().kill();
+    bystander.machine().kill();
+    VnodeId vnode =
+        cluster
+            .awaitStatus(status -> !status.view().vnodesWithoutMajority().isEmpty())
+            .view()
+            .vnodesWithoutMajority()
+            .getFirst();
+
+    VnodeRecoveries recoveries = cluster.admin().vnodeRecoveries();
+    cluster.await(recoveries.carryOut(cluster.await(recoveries.plan(vnode))));
+
+    assertThat(cluster.describe("departures").id()).isEqualTo(live);
+    assertThat(status().orphanedTails()).isNotEmpty();
   }
 
   @Test
@@ -135,6 +186,11 @@ class AfterALateRollbackTest {
 
     topics.forEach(
         topic -> assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a1"));
+  }
+
+  private void createWith(String value) {
+    cluster.createTopic("departures");
+    cluster.publish("departures", value);
   }
 
   private void splitVnode() {
