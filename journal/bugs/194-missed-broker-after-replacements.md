@@ -16,7 +16,7 @@
 Three cases were left at first. In the worst, a missed broker passed its check with three emptied ones, which handed its map to the copies, and it had all three set aside.
 
 - A broker that its own map does not use gives that map only to one that has none.
-- A broker whose quorum rests on empty stand-ins serves, but has no disk set aside: the accused stops instead. It goes on with its check, and stops if most are behind.
+- A broker whose quorum rests on empty stand-ins serves, but has no disk set aside: an accused that is starting waits while an absent broker could settle it, and otherwise stops. It goes on with its check, and stops if most are behind.
 - A broker with no working cluster asks a stranger for its root every 5 s. It stops if that root has a majority, and has never had a disk of its own roster (`RestoredRootCheck`). That covers a move to new machines, and the empty brokers that took a missed one's map.
 - A disk stops if a later map has no record of it, whatever the era. The root registers no such disk, and no newcomer whose map is later than its own, or has such a disk.
 
@@ -24,5 +24,5 @@ Two limits cannot be removed. If half of the later cluster is missed, or a broke
 
 **Test:** `RestoreAfterReplacementsTest`. None of its tests loses 512 disks.
 
-**Cost:** a broker must be emptied if a recovery of the root never heard that it had joined, or if 512 disks have left since it did. An old copy stops, and is not set aside, while half of its witness's peers are empty or away.
+**Cost:** a broker must be emptied if a recovery of the root never heard that it had joined, or if 512 disks have left since it did. An old copy waits, and is not set aside, while half of its witness's peers are empty or away.
 New fields in `Register`, `CheckDisk` and its reply, and up to about 6 KB in the map. A broker that is off the roster hears of no new map while half of the cluster is down. A disk that was replaced, and does not know it yet, no longer counts towards another broker's start.

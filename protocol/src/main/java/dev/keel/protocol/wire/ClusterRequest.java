@@ -145,7 +145,10 @@ public sealed interface ClusterRequest<R> extends Request<R> {
       DISPUTED,
       /** So may have half of the roster's disks, which is too many to set aside. */
       @Tag(3)
-      BEHIND_WITH_HALF
+      BEHIND_WITH_HALF,
+      /** So says a peer that serves, but whose quorum rests on empty brokers. */
+      @Tag(4)
+      UNCONFIRMED
     }
   }
 

@@ -69,6 +69,9 @@ public final class StartupRollbackCheck {
           ErrorCode.WRONG_CLUSTER,
           "Most other brokers have been restored from a backup, and this data directory is later than that. If that was meant, start this broker with an empty one. If not, keep it, and start them with their latest directories.");
 
+  private static final String NOTHING_IS_SET_ASIDE =
+      ", and so nothing is set aside. Start this broker with its latest directory; or, to restore all brokers, stop them all first.";
+
   private enum State {
     ASKING,
     WAITING,
@@ -247,9 +250,16 @@ public final class StartupRollbackCheck {
     if (!hasPassed()) {
       return CheckDisk.Finding.DISPUTED;
     }
-    return witness.isHalfBehind() || state == State.PASSED_BY_STAND_INS
-        ? CheckDisk.Finding.BEHIND_WITH_HALF
-        : CheckDisk.Finding.BEHIND;
+    if (witness.isHalfBehind()) {
+      return CheckDisk.Finding.BEHIND_WITH_HALF;
+    } else if (state == State.PASSED) {
+      return CheckDisk.Finding.BEHIND;
+    }
+    return absentPeers() > 0 ? CheckDisk.Finding.UNCONFIRMED : CheckDisk.Finding.BEHIND_WITH_HALF;
+  }
+
+  private long absentPeers() {
+    return rosterPeers.others().stream().filter(peer -> !answered.contains(peer.id())).count();
   }
 
   private void ask(Broker peer) {
@@ -286,11 +296,13 @@ public final class StartupRollbackCheck {
             .formatted(verdict.peer(), identity.disk());
     switch (verdict.finding()) {
       case SOUND -> disputing.remove(verdict.peer());
-      case DISPUTED -> {
-        if (disputing.add(verdict.peer())) {
-          LOG.warn(
-              "{} That broker is still starting. If all were to be restored, empty its directory.",
-              evidence);
+      case DISPUTED -> awaitVerdictOf(verdict.peer(), evidence);
+      case UNCONFIRMED -> {
+        // Both would serve, and one of them does not belong.
+        if (hasPassed()) {
+          stop(evidence + " Half of the cluster is empty or away" + NOTHING_IS_SET_ASIDE);
+        } else {
+          awaitVerdictOf(verdict.peer(), evidence);
         }
       }
       case BEHIND -> {
@@ -298,9 +310,15 @@ public final class StartupRollbackCheck {
         onRollback.accept(evidence);
       }
       case BEHIND_WITH_HALF ->
-          stop(
-              evidence
-                  + " So is half of the cluster, or it is empty or away, and so nothing is set aside. Start this broker with its latest directory; or, to restore all brokers, stop them all first.");
+          stop(evidence + " So is half of the cluster, or it is empty" + NOTHING_IS_SET_ASIDE);
+    }
+  }
+
+  private void awaitVerdictOf(BrokerId peer, String evidence) {
+    if (disputing.add(peer)) {
+      LOG.warn(
+          "{} That broker is still starting. If all were to be restored, empty its directory.",
+          evidence);
     }
   }
 
@@ -343,9 +361,7 @@ public final class StartupRollbackCheck {
     if (state == State.ASKING || awaitsOthers()) {
       return;
     }
-    long absent =
-        rosterPeers.others().stream().filter(peer -> !answered.contains(peer.id())).count();
-    if (witness.areMostBehind(absent)) {
+    if (witness.areMostBehind(absentPeers())) {
       state = State.FAILED;
       onMustStop.accept(LEFT_OUT);
     } else if (state == State.PASSED_BY_STAND_INS) {

@@ -167,7 +167,8 @@ class RestoreAfterReplacementsTest {
     }
 
     assertThat(three).as("copies set aside").noneMatch(broker -> broker.timesQuarantined() > 0);
-    assertThat(three.get(1).whyStopped().orElseThrow()).contains("stop them all first");
+    assertThat(missed.whyStopped().orElseThrow()).contains("restored from a backup");
+    assertThat(three.subList(1, 3)).allMatch(copy -> copy.whyNotReady().isPresent(), "waits");
     cluster.brokers().forEach(broker -> broker.machine().kill());
     backup.putBack(missed);
     three.forEach(SimBroker::start);
