@@ -4,15 +4,20 @@ import dev.keel.common.Bytes;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.TopicDescription;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -46,6 +51,20 @@ final class DoomedRange {
             .value();
     segment = segmentOfA(cluster.describe(topic));
     replicas = segment.placement().replicas().stream().map(cluster::withDisk).toList();
+  }
+
+  /** Placement is random, so a scenario rolls each segment until its replicas suit it. */
+  static void rollUntil(SimCluster cluster, String topic, Predicate<Segment> suits) {
+    for (int rolls = 0; rolls < 100; rolls++) {
+      Optional<Segment> unsuited =
+          cluster.describe(topic).ranges().stream().filter(suits.negate()).findFirst();
+      if (unsuited.isEmpty()) {
+        return;
+      }
+      var roll = new TopicRequest.Roll(new TopicName(topic), unsuited.get().id());
+      cluster.await(RawClient.posingAsBroker(cluster).send(cluster.leaderFor(topic), roll));
+    }
+    throw new AssertionError("No segment was placed as the test needs.");
   }
 
   void awaitOffline() {

@@ -123,9 +123,9 @@ class FencingRulesTest {
     var dead = cluster.withDisk(placement.writer()).machine();
     var behind = cluster.withDisk(placement.followers().get(0)).machine();
     var ahead = cluster.withDisk(placement.followers().get(1)).machine();
-    ForwardedCalls.block(cluster);
     cluster.world().cut(dead, behind);
     cluster.publish(topic, "a1");
+    ForwardedCalls.blockFor(cluster, Duration.ofMillis(5100));
     dead.cutPower();
     cluster.world().breakConnections(dead, behind);
     cluster.world().cut(ahead, behind);

@@ -324,6 +324,8 @@ class OfflineRangeTest {
   @Test
   void aCursorFromAfterARevivalSkipsNothingAfterARestore() {
     Backup backup = Backup.of(cluster);
+    DoomedRange.rollUntil(
+        cluster, topic, each -> !twoReplicasThatSpareTheRaftGroups(each).isEmpty());
     cluster.publish(topic, "a1");
     TopicDescription described = cluster.describe(topic);
     lose(twoReplicasThatSpareTheRaftGroups(DoomedRange.segmentOfA(described)));
@@ -351,7 +353,7 @@ class OfflineRangeTest {
                                 2 * set.disks().stream().filter(pair::contains).count()
                                     < set.disks().size()))
             .findFirst()
-            .orElseThrow();
+            .orElse(List.of());
     return two.stream().map(cluster::withDisk).toList();
   }
 
