@@ -8,6 +8,7 @@ import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
 import dev.keel.storage.format.FileKind;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,6 +28,13 @@ class ExhaustedReserveTest {
     cluster.runFor(Duration.ofSeconds(30));
 
     assertThat(cluster.brokers()).filteredOn(ExhaustedReserveTest::holdsRecords).isEmpty();
+  }
+
+  /** The seed that first showed it. Unlike the scenario, it checks the records and cursors too. */
+  @Test
+  void nothingIsLostOnceEveryDiskIsFull() {
+    assertThat(new Simulation(6_000_150, Simulation.FEWEST_BROKERS, line -> {}).run().breaches())
+        .isEmpty();
   }
 
   private static boolean holdsRecords(SimBroker broker) {

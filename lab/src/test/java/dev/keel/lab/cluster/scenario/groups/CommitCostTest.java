@@ -57,7 +57,7 @@ class CommitCostTest {
     assertThat(commits).isGreaterThan(GROUPS * 9 / 10).isGreaterThan(2 * raftFrames);
   }
 
-  /** It is compared with a request that is proposed at once. No hold is under a millisecond. */
+  /** It is compared with a request that is proposed at once. */
   @Test
   void aMemberThatCommitsEveryBatchIsNotHeldWithTheCrowd() {
     Segment segment = cluster.createTopic("alarms").ranges().getFirst();
@@ -76,6 +76,21 @@ class CommitCostTest {
     }
 
     assertThat(spent.dividedBy(100)).isLessThan(spentUnheld.dividedBy(100).plusMillis(1));
+  }
+
+  @Test
+  void andItsCommitTakesUnderFiveMilliseconds() {
+    cluster.createTopic("alarms");
+    var member = cluster.await(cluster.client().join("pager", List.of("alarms"), Start.EARLIEST));
+    Duration spent = Duration.ZERO;
+
+    for (int i = 0; i < 100; i++) {
+      cluster.publish("alarms", "alarm");
+      Delivery batch = cluster.await(member.poll(1, PERIOD));
+      spent = spent.plus(timeOf(() -> member.commit(batch.cursor())));
+    }
+
+    assertThat(spent.dividedBy(100)).isLessThan(ofMillis(5));
   }
 
   @Test

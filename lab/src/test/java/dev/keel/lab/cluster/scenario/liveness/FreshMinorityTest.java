@@ -20,11 +20,12 @@ import dev.keel.protocol.wire.GroupRequest.DescribeGroup;
 import dev.keel.protocol.wire.GroupRequest.Sync;
 import dev.keel.simulator.Machine;
 import dev.keel.storage.StorageSettings;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -70,10 +71,14 @@ class FreshMinorityTest {
         .isEqualTo(MajorityProof.EXPIRED);
   }
 
-  /** The member's session ends just after the cut. */
+  /**
+   * The member's session ends just after the cut. The other replica of that side may be handed the
+   * lead, and then describes no group. So the brokers' own counts are read too, until a session
+   * that began with such a leader would have ended.
+   */
   @ParameterizedTest
-  @CsvSource({"5, 5", "5, 1", "11, 1"})
-  void itExpelsNobody(int brokers, int secondsAfterTheCut) {
+  @ValueSource(ints = {5, 11})
+  void itExpelsNobody(int brokers) {
     var cluster = new SimCluster(1, brokers, StorageSettings.DEFAULT);
     Assignment joined = join(cluster);
     SimBroker coordinator = cluster.coordinatorOf(GROUP.value());
@@ -82,18 +87,33 @@ class FreshMinorityTest {
     cluster.runFor(Member.SESSION_TIMEOUT.minusMillis(100));
 
     cutOffTheCoordinatorAndAnotherReplica(cluster);
-    cluster.runFor(Duration.ofSeconds(secondsAfterTheCut));
+    cluster.runFor(Duration.ofSeconds(1));
 
     assertThat(cluster.await(probe.send(coordinator, new DescribeGroup(GROUP))).members())
         .hasSize(1);
+    for (int second = 0; second < 3 * Member.SESSION_TIMEOUT.toSeconds(); second++) {
+      var answers =
+          cluster.brokers().stream()
+              .map(each -> probe.send(each, new DescribeGroup(GROUP)))
+              .toList();
+      cluster.runFor(Duration.ofSeconds(1));
+      assertThat(answers.stream().filter(each -> each.state() == Future.State.SUCCESS))
+          .allSatisfy(answer -> assertThat(answer.join().members()).hasSize(1));
+      assertThat(expelled(cluster)).isZero();
+    }
 
-    // The other may now be handed the lead, and cannot answer until it has revoked the permits.
-    cluster.runFor(Duration.ofSeconds(4));
-    var answers =
-        cluster.brokers().stream().map(each -> probe.send(each, new DescribeGroup(GROUP))).toList();
-    cluster.runUntil(() -> answers.stream().allMatch(CompletableFuture::isDone));
-    assertThat(answers.stream().filter(answer -> !answer.isCompletedExceptionally()))
-        .allSatisfy(answer -> assertThat(answer.join().members()).hasSize(1));
+    cluster.world().heal();
+    cluster.runFor(Member.SESSION_TIMEOUT.multipliedBy(2));
+    assertThat(expelled(cluster)).as("once the cut has healed").isOne();
+  }
+
+  private static double expelled(SimCluster cluster) {
+    return cluster.brokers().stream()
+        .flatMap(broker -> broker.scrape().stream())
+        .filter(metric -> metric.getMetadata().getName().equals("keel_expired_members"))
+        .flatMap(metric -> metric.getDataPoints().stream())
+        .mapToDouble(point -> ((CounterDataPointSnapshot) point).getValue())
+        .sum();
   }
 
   /**
