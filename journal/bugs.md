@@ -261,6 +261,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [261](bugs/261-small-records-called-too-large.md) | A named Java producer called the records before an oversized one too large | fixed |
 | [262](bugs/262-restore-over-the-live-files.md) | The guide let a backup be unpacked over the live files | fixed |
 | [263](bugs/263-tail-counted-as-kept.md) | After a vnode's recovery, retention by size counted a failed writer's tail as kept | fixed |
+| [264](bugs/264-sarama-after-an-outage.md) | After a long outage an idempotent Sarama producer never sent again | fixed |
 
 ## Before the numbered list
 
