@@ -30,6 +30,7 @@ final class NetworkCard implements Network {
   private final Map<Integer, Map<Plane, Acceptor>> ports = new HashMap<>();
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private final Set<NetworkCard> cutFrom = new LinkedHashSet<>();
+  private final Map<NetworkCard, Integer> largestFrameBytes = new LinkedHashMap<>();
   private final Map<NetworkCard, Latency> latencies = new LinkedHashMap<>();
   private final Map<NetworkCard, Double> losses = new LinkedHashMap<>();
   private final Map<NetworkCard, Long> bytesPerSecond = new LinkedHashMap<>();
@@ -109,6 +110,16 @@ final class NetworkCard implements Network {
 
   void heal() {
     cutFrom.clear();
+    largestFrameBytes.clear();
+  }
+
+  void limitFrames(NetworkCard other, int bytes) {
+    largestFrameBytes.put(other, bytes);
+  }
+
+  boolean drops(Packet packet, NetworkCard other) {
+    return packet instanceof Packet.Frame(var sent)
+        && sent.frame().length() > largestFrameBytes.getOrDefault(other, Integer.MAX_VALUE);
   }
 
   boolean reaches(NetworkCard other) {

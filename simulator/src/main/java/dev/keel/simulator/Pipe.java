@@ -97,7 +97,7 @@ final class Pipe {
 
   private void deliver() {
     while (!inFlight.isEmpty() && inFlight.getFirst().arrivalNanos() <= timeline.nowNanos()) {
-      if (!from.reaches(to)) {
+      if (!from.reaches(to) || from.drops(inFlight.getFirst().packet(), to)) {
         fabric.stall(this);
         return;
       }

@@ -111,6 +111,11 @@ public final class World {
     from.card().cutFrom(to.card());
   }
 
+  /** An MTU black hole, one way: holds a longer frame, and all behind it, until {@link #heal}. */
+  public void dropPacketsOver(int bytes, Machine from, Machine to) {
+    from.card().limitFrames(to.card(), bytes);
+  }
+
   /** Ends one {@link #cut}. */
   public void restorePath(Machine from, Machine to) {
     from.card().restorePath(to.card());

@@ -32,6 +32,7 @@ public sealed interface Frame
    * @param to the disk that it wants; any other closes the connection
    * @param secret a client's access token, which holds for all that it sends on this connection
    * @param seen the boot that last welcomed a client here
+   * @param padding tests that the path carries full packets
    */
   @Tag(1)
   record Hello(
@@ -39,7 +40,8 @@ public sealed interface Frame
       @Nullable DiskId to,
       VersionRange versions,
       @Nullable AccessSecret secret,
-      @Nullable FlushWatermark seen)
+      @Nullable FlushWatermark seen,
+      Bytes padding)
       implements Frame {
     public Hello(@Nullable DiskId from, @Nullable DiskId to) {
       this(from, to, VersionRange.PROTOCOL, null);
@@ -50,7 +52,7 @@ public sealed interface Frame
         @Nullable DiskId to,
         VersionRange versions,
         @Nullable AccessSecret secret) {
-      this(from, to, versions, secret, null);
+      this(from, to, versions, secret, null, Bytes.EMPTY);
     }
   }
 
@@ -59,12 +61,14 @@ public sealed interface Frame
    *
    * @param boot the start of this boot, for a client's next hello
    * @param restored whether the disk has been restored from before the boot that the client saw
+   * @param padding the hello's, which tests the path back
    */
   @Tag(2)
-  record Welcome(VersionRange versions, @Nullable FlushWatermark boot, boolean restored)
+  record Welcome(
+      VersionRange versions, @Nullable FlushWatermark boot, boolean restored, Bytes padding)
       implements Frame {
     public Welcome(VersionRange versions) {
-      this(versions, null, false);
+      this(versions, null, false, Bytes.EMPTY);
     }
 
     public Welcome() {
@@ -83,9 +87,13 @@ public sealed interface Frame
   @Tag(5)
   record Refusal(long id, Failure failure) implements Frame {}
 
-  /** A keepalive request, which the server echoes. */
+  /** A keepalive request, which the server echoes with its padding. */
   @Tag(6)
-  record Ping() implements Frame {}
+  record Ping(Bytes padding) implements Frame {
+    public Ping() {
+      this(Bytes.EMPTY);
+    }
+  }
 
   /** A sign of life for a caller whose ping is held up behind a frame that is slow to arrive. */
   @Tag(9)

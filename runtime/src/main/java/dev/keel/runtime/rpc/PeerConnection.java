@@ -27,6 +27,7 @@ import dev.keel.runtime.liveness.DialBackoff;
 import dev.keel.runtime.liveness.FailureDetector;
 import dev.keel.runtime.liveness.FailureDetector.Action;
 import dev.keel.runtime.liveness.FailureDetector.Interest;
+import dev.keel.runtime.liveness.MtuProbe;
 import dev.keel.runtime.liveness.PoolSlowness;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -78,6 +79,7 @@ final class PeerConnection implements Connection.Handler {
   private final List<Frame> unsent = new ArrayList<>();
   private final FailureDetector detector;
   private final DialBackoff backoff;
+  private final MtuProbe mtu;
   private @Nullable Connection socket;
   private @Nullable Address dialled;
   private @Nullable FlushWatermark told;
@@ -105,6 +107,7 @@ final class PeerConnection implements Connection.Handler {
     this.calls = new PendingCalls(shared.timeouts());
     this.detector = new FailureDetector(shared.timeouts());
     this.backoff = new DialBackoff(shared.timeouts());
+    this.mtu = new MtuProbe(shared.timeouts(), shared.self() != null);
     dial();
   }
 
@@ -198,6 +201,13 @@ final class PeerConnection implements Connection.Handler {
 
   void doubt() {
     doubtedUntil = now + shared.timeouts().ping();
+    probeMtu();
+  }
+
+  void probeMtu() {
+    if (state == State.UP && mtu.isDue(now) && shared.slowness().doublings() == 0) {
+      send(new Frame.Ping(mtu.padPing(now)));
+    }
   }
 
   void hurryIfDown() {
@@ -224,6 +234,9 @@ final class PeerConnection implements Connection.Handler {
       close();
     } else if (state != State.DOWN) {
       act(action);
+      if (isUrgent()) {
+        probeMtu();
+      }
     } else if (socket != null && backoff.hasTimedOut(now, detector.doublings())) {
       fail();
     }
@@ -253,7 +266,8 @@ final class PeerConnection implements Connection.Handler {
     if (dialled != null) {
       socket = shared.network().connect(shared.loop(), dialled, shared.plane(), this);
       FlushWatermark seen = shared.seenBoots().at(peer, dialled);
-      send(new Frame.Hello(shared.self(), peer, VersionRange.PROTOCOL, shared.secret(), seen));
+      Bytes pad = mtu.padHello(now);
+      send(new Frame.Hello(shared.self(), peer, VersionRange.PROTOCOL, shared.secret(), seen, pad));
     }
     if (state != State.DOWN) {
       detector.pinged();
@@ -373,7 +387,7 @@ final class PeerConnection implements Connection.Handler {
       }
       giveUp();
     } else if (action == Action.PING && state == State.UP) {
-      send(new Frame.Ping());
+      send(new Frame.Ping(mtu.padPing(now)));
       detector.pinged();
     }
   }

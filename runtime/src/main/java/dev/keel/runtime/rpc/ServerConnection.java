@@ -279,7 +279,9 @@ public final class ServerConnection implements Connection.Handler {
     hello = first;
     tryAccept();
     FlushWatermark boot = history == null ? null : new FlushWatermark(self, history.boot(), 0);
-    send(Frame.CODEC.encode(new Frame.Welcome(VersionRange.PROTOCOL, boot, restored)));
+    send(
+        Frame.CODEC.encode(
+            new Frame.Welcome(VersionRange.PROTOCOL, boot, restored, first.padding())));
   }
 
   private boolean isAllowed(Object message) {

@@ -57,6 +57,7 @@ public final class SwimProber {
   }
 
   public void probeForAnother(Broker target, Callback<ClusterRequest.Probed> done) {
+    calls.probeMtu(target.address());
     gossipMessenger.ping(
         target, beforeSuspecting(PATIENCE), reached -> done.ok(new ClusterRequest.Probed(reached)));
   }
@@ -64,6 +65,7 @@ public final class SwimProber {
   /** Only a prompt answer eases doubt, or a slow broker would keep talking itself out of it. */
   private void probe(MemberState target) {
     long sentNanos = loop.nanoTime();
+    calls.probeMtu(target.address());
     gossipMessenger.ping(
         target.broker(),
         members.doubt().stretch(PATIENCE),
