@@ -24,6 +24,8 @@ import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** Serves Kafka's producers on one thread of its own, which never blocks. */
@@ -55,6 +57,12 @@ public final class KafkaListener {
     this.inMinority = inMinority;
     this.metadata =
         new MetadataResponder(new ListenerDirectory(settings, view, inMinority), client.admin());
+  }
+
+  /** Loads Kafka's tables of requests and errors, a thousand classes that any request needs. */
+  public static void warmUp() {
+    var unusedRequest = ApiKeys.forId(0);
+    var unusedError = Errors.forCode((short) 0);
   }
 
   /**

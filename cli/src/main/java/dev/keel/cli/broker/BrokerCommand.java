@@ -15,6 +15,7 @@ import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.gateway.Gateway;
 import dev.keel.gateway.grpc.GrpcGateway;
+import dev.keel.gateway.grpc.GrpcWarmUp;
 import dev.keel.kafka.KafkaListener;
 import dev.keel.kafka.KafkaListenerSettings;
 import dev.keel.protocol.access.AccessSecret;
@@ -209,6 +210,11 @@ public final class BrokerCommand implements Runnable {
             authenticator,
             metrics,
             stop);
+    // Clients come when another broker has failed, and then have no time to wait for classes.
+    kafkaSettings.ifPresent(settings -> KafkaListener.warmUp());
+    if (grpc != null) {
+      GrpcWarmUp.run();
+    }
     broker.start();
 
     // The certificate need not name the loopback address.
@@ -219,6 +225,7 @@ public final class BrokerCommand implements Runnable {
             .map(secret -> ClientOptions.DEFAULT.withAccessToken(secret.reveal()))
             .orElse(ClientOptions.DEFAULT);
     InternalClient client = InternalClient.connect(self.toString(), options, tls);
+    client.followLeadersIn(() -> broker.node().view());
     kafkaSettings.ifPresent(
         settings ->
             KafkaListener.start(

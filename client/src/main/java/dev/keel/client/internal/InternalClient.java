@@ -27,6 +27,7 @@ import dev.keel.client.internal.read.KeelReader;
 import dev.keel.client.internal.read.PollDispatcher;
 import dev.keel.client.internal.read.RecordStreams;
 import dev.keel.client.internal.session.ClientSession;
+import dev.keel.client.internal.session.LocalLeaderHints;
 import dev.keel.client.internal.subscribe.AsyncHandler;
 import dev.keel.client.internal.subscribe.DeadLetterSender;
 import dev.keel.client.internal.subscribe.KeelSubscriber;
@@ -34,6 +35,7 @@ import dev.keel.client.internal.subscribe.SubscriptionMember;
 import dev.keel.common.Done;
 import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.topic.TopicName;
@@ -48,10 +50,12 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -134,6 +138,11 @@ public final class InternalClient implements KeelClient {
   public static InternalClient on(
       Loop loop, Network network, List<Address> seeds, ClientOptions options) {
     return new InternalClient(loop, network, seeds, options, () -> {});
+  }
+
+  /** For a gateway, whose broker hears of each election at once. */
+  public void followLeadersIn(Supplier<Optional<ClusterView>> brokerView) {
+    LocalLeaderHints.follow(session, brokerView);
   }
 
   @Override

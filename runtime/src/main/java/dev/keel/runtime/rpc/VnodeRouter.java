@@ -101,6 +101,11 @@ public final class VnodeRouter {
     route(hint.vnode()).learn(hint);
   }
 
+  /** Lets the next hint count, though its term is lower. */
+  public void forgetLeaderOf(VnodeId vnode) {
+    route(vnode).forgetLeader();
+  }
+
   /** The latest leader of a vnode that has been heard of, trusted or not. */
   public @Nullable LeaderHint lastKnown(VnodeId vnode) {
     VnodeRoute route = routes.get(vnode);
