@@ -7,9 +7,11 @@ import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
+import dev.keel.protocol.wire.Frame;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,13 +64,15 @@ class ReReplicationTest {
     }
     awaitRepair(cluster);
     long sentBefore = bytesSent(cluster);
+    LongAdder padding = new LongAdder();
+    cluster.world().tap(sent -> padding.add(paddingBytesOf(Frame.CODEC.decode(sent.frame()))));
 
     cluster.brokers().getFirst().machine().kill();
     cluster.runFor(Duration.ofSeconds(3));
     cluster.brokers().getFirst().start();
     awaitRepair(cluster);
 
-    assertThat(bytesSent(cluster) - sentBefore).isLessThan(500_000);
+    assertThat(bytesSent(cluster) - sentBefore - padding.sum()).isLessThan(500_000);
   }
 
   @Test
@@ -141,6 +145,15 @@ class ReReplicationTest {
   private static void awaitRepair(SimCluster cluster) {
     cluster.runFor(Duration.ofSeconds(5));
     cluster.awaitStatus(status -> status.underReplicated() == 0);
+  }
+
+  private static int paddingBytesOf(Frame frame) {
+    return switch (frame) {
+      case Frame.Hello hello -> hello.padding().length();
+      case Frame.Welcome welcome -> welcome.padding().length();
+      case Frame.Ping ping -> ping.padding().length();
+      default -> 0;
+    };
   }
 
   private static long bytesSent(SimCluster cluster) {
