@@ -17,6 +17,7 @@ import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -211,11 +212,25 @@ class SurplusCopyTest {
     seal(TOPIC);
     lose(follower);
     cluster.await(probe.sendAfresh(writer, new DataRequest.DeleteCopy(segment.id(), 0)));
+    assertThat(hasWholeCopy(writer)).isFalse();
 
     follower.start();
-    cluster.runFor(AN_AUDIT);
+    cluster.runUntil(() -> follower.whyNotReady().isEmpty());
+    Duration end = cluster.world().now().plus(AN_AUDIT);
+    while (cluster.world().now().compareTo(end) < 0) {
+      boolean allKept = cluster.othersThan(writer).stream().allMatch(this::hasWholeCopy);
+      assertThat(allKept || hasWholeCopy(writer)).as("three copies").isTrue();
+      cluster.runFor(Duration.ofMillis(5));
+    }
 
-    assertThat(holders(segment)).isEqualTo(cluster.othersThan(writer));
+    // The writer has taken its copy again, and only that made one of the others a surplus.
+    assertThat(holders(segment)).hasSize(3).contains(follower, writer).allMatch(this::hasWholeCopy);
+  }
+
+  /** Unlike a read, this sets off no repair. */
+  private boolean hasWholeCopy(SimBroker broker) {
+    var confirm = new DataRequest.ConfirmCopies(Map.of(segment.id(), 1L));
+    return !cluster.await(probe.sendAfresh(broker, confirm)).segments().isEmpty();
   }
 
   private void publishToAll(String value) {

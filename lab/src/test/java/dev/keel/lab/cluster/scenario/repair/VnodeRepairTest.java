@@ -140,7 +140,11 @@ class VnodeRepairTest {
       cluster.runFor(Duration.ofSeconds(2));
     }
 
-    assertThat(awaitRepair(cluster).view().map()).isEqualTo(before);
+    // Starts without all replicas skip epochs. Even a passing loss would stay among the map's
+    // losses.
+    ClusterMap after = awaitRepair(cluster).view().map();
+    assertThat(after.losses()).isEmpty();
+    assertThat(after).isEqualTo(before.inEpoch(after.epoch()));
   }
 
   @Test
