@@ -35,7 +35,7 @@ The other choice was tried: with every start waiting for the whole roster, 22 of
 Acknowledging only once a third broker has the watermark would stop three brokers whenever one is down. Putting the records back when A returns would break their keys' order.
 
 What could be done is done: a start waits for every peer that seems alive, [no position](98-late-rollback-reuses-positions.md) or [segment's number](180-witness-of-a-rollback-crashes.md) is used twice, and the records are kept and listed as an orphaned tail once the witness returns.
-The replicas of a Raft group then [settle on one history](217-diverged-replicas.md). So does [the map](230-map-taken-back.md), and [deletions are undone](229-retention-taken-back.md). [Moves of replicas](248-move-taken-back.md) that were taken back leave more behind.
+The replicas of a Raft group then [settle on one history](217-diverged-replicas.md). So does [the map](230-map-taken-back.md), and [deletions are undone](229-retention-taken-back.md). Groups whose [moves of replicas](248-move-taken-back.md) were taken back are repaired.
 
 **Test:** `CopiedDirectoryTest`, for files and for a volume, `CopiedDirectoryAmongManyTest`, `DirectoryStampTest` and `RolledBackRaftEntryTest`. For a whole machine, `LateRollbackTest.theLogKeepsThoseRecords` is expected to fail. `RolledBackDiskTest` is its control, with the witness up. For a topic's creation, the first three of `AfterALateRollbackTest`, and `DeletedTopicsTest`.
 

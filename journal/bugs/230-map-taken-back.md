@@ -16,7 +16,7 @@
 
 To set the witness's directory aside was considered. With three brokers that leaves one replica of each group, since the restored disk goes too, and it would hide the witness's orphaned tails.
 
-**Left:** [moves of replicas that are taken back](248-move-taken-back.md), which a split can set off among more than three brokers. By reading, a child cannot be put back if the second history has given its id to another.
+**Left:** by reading, a child cannot be put back if the second history has given its id to another.
 
 **Test:** `AfterALateRollbackTest` and `SplitTakenBackTest`.
 

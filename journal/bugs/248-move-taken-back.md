@@ -5,11 +5,19 @@ With all five up again, 19 of 21 runs did not recover before the fix of [230](23
 
 **Found by:** a developer, while fixing 230.
 
-**Cause:** in some runs the map lacks a move that the vnode's log has. In the others, by reading, the logs of two replicas name different voters; those were not traced.
+**Cause:** there were two.
 
-**Open:** a prototype had each leader whose log has a move that the map lacks tell the root, which put that move into the map. Then 6 of the 21 runs failed, three of them with no leader.
-It was left out: by reading, a newcomer has by then deleted its log under the second history's map, and would vote again as the same incarnation.
+- The map lacked a move that the vnode's log kept. So the map named a replica that was no voter, and the log a voter that had deleted its Raft log.
+- A witness that [has applied the other history](217-diverged-replicas.md) restarted its replica, unless it had applied only its snapshot. But a start also applies the log up to its last change of members but one. So after a move it restarted for ever, and its group, or the root, lacked a majority.
 
-**Test:** `MoveTakenBackTest` is expected to fail.
+**Fix:** `DivergenceCheck` discards the log if it has applied no more than its start did. And a vnode's leader compares its log with the map (`VoterAudit`).
+It undoes an unfinished move that the map lacks. If the voters differ, the root orders one move that replaces both odd replicas with a new incarnation (`VoterRepair`). If that is on the odd voter's disk, that voter is removed first.
+Each step is an ordinary change of voters by the group's own majority, so a wrong report could only cause a needless move.
 
-**Cost:** none, since no fix is in the code.
+A prototype had put the lost move back into the map. It was left out, since the newcomer has by then deleted its log, and would vote again as the same incarnation.
+
+**Left:** by reading, the repair needs a leader. A vnode that loses one of its two sound voters for good before the repair needs a recovery, which is allowed only once a second of the map's replicas is lost.
+
+**Test:** `MoveTakenBackTest` and `RandomMoveTakenBackTest`.
+
+**Cost:** a broker looks at each vnode that it leads every 2 s, and sends nothing unless it differs. Protocol: one request.

@@ -334,6 +334,7 @@ final class ControlPlane implements RpcHandler {
       case Request.RecoverVnode recover -> root.recoverVnode(recover, recover.replyTo(done));
       case Request.SplitVnode split -> root.splitVnode(split, split.replyTo(done));
       case Request.ReinstateVnode reinstate -> root.reinstate(reinstate, reinstate.replyTo(done));
+      case Request.ReportVoters report -> root.noteVoters(report, report.replyTo(done));
       case Request.RecoverRoot recover -> rootRecovery.recover(recover, recover.replyTo(done));
       case Request.SurveyRoot survey -> rootWitness.answer(survey, survey.replyTo(done));
       case Relay<?> relay -> relay(relay, done);

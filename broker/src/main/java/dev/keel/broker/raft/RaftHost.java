@@ -273,6 +273,21 @@ public final class RaftHost {
         .orElse(Result.failed(Failure.notLeader(null)));
   }
 
+  /**
+   * The voters of a group that is led here. Empty while they are changing, or if the log has a move
+   * that is later than the map of that epoch.
+   */
+  public List<ReplicaIncarnation> votersAsOf(VnodeId group, long mapEpoch) {
+    return leaderStateOf(group).map(leader -> leader.votersAsOf(mapEpoch)).orElse(List.of());
+  }
+
+  /**
+   * Has a group that is led here undo any unfinished move that the map of that epoch should know.
+   */
+  public void cancelMoveUpTo(VnodeId group, long mapEpoch) {
+    leaderStateOf(group).ifPresent(leader -> leader.cancelMoveUpTo(mapEpoch));
+  }
+
   /** The newcomers that have long not answered, if the group is led here. */
   public List<DiskId> newcomersOutOfReach(VnodeId group) {
     return leaderStateOf(group).map(LeaderState::newcomersOutOfReach).orElse(List.of());

@@ -78,8 +78,8 @@ final class RaftReplica<C, R> {
     this.electionPriority = new ElectionPriority(replicaSetView, context.clock(), node);
     this.slowCandidacy = new SlowCandidacy(context.clock(), unflushed, node);
     this.emptyAppendFilter = new EmptyAppendFilter(context.clock());
-    this.divergence = new DivergenceCheck(node, recovery);
     node.start();
+    this.divergence = new DivergenceCheck(node, recovery);
   }
 
   @Nullable LeaderHint likelyLeader() {

@@ -35,6 +35,7 @@ final class ClusterController {
   private final LostBrokerDetector lostBrokers;
   private final VnodeLeaderPoller poller;
   private final VnodeSplitPlanner splits;
+  private final VoterRepair voters = new VoterRepair();
   private final List<Timer> timers;
   private boolean proposing;
 
@@ -78,6 +79,10 @@ final class ClusterController {
             }));
   }
 
+  void noteVoters(Request.ReportVoters report) {
+    voters.note(report);
+  }
+
   private void runRound() {
     ClusterView view = view();
     lostBrokers.endRound(view);
@@ -90,7 +95,8 @@ final class ClusterController {
     ClusterMap updated = splits.applyTo(poller.applyTo(map.withLost(lostBrokers.lost(view))), view);
     ClusterMap next =
         VnodeSplitPlanner.withoutMovesOfSplitting(
-            ReplicaPlanner.plan(updated, view, poller::isOutOfReach), updated);
+            ReplicaPlanner.plan(voters.applyTo(updated, view), view, poller::isOutOfReach),
+            updated);
     if (!next.equals(map)) {
       proposing = true;
       membership.replaceMap(

@@ -81,6 +81,8 @@ public final class VnodeHost {
             context.loop(), context.events(), () -> context.view().get().inMinority());
     this.sampler = new LedVnodeSampler(context, led, metrics);
     this.takingHandovers = new Deferred(context.loop(), this::takeHandovers);
+    VoterAudit audit = new VoterAudit(context, raft);
+    context.loop().every(VoterAudit.PERIOD, () -> audit.run(led.keySet()));
   }
 
   /** Runs exactly the replicas that the cluster map assigns to this disk. */

@@ -8,6 +8,7 @@ import dev.keel.protocol.cluster.ClusterMap.FormerDisk;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Era;
 import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.RootRecoveryPlan;
 import dev.keel.protocol.cluster.RootStatus;
@@ -37,6 +38,7 @@ public sealed interface Request<R>
         Request.InspectRoot,
         Request.SplitVnode,
         Request.ReinstateVnode,
+        Request.ReportVoters,
         Request.RecoverRoot,
         Request.SurveyRoot,
         Request.RecoverVnode,
@@ -100,6 +102,14 @@ public sealed interface Request<R>
    */
   @Tag(11)
   record ReinstateVnode(VnodeId parent, Vnode child) implements Request<Done>, BetweenBrokers {}
+
+  /**
+   * From a vnode's leader to the root's: its log has other voters than the replica set of that
+   * epoch, since a late rollback has taken back a move.
+   */
+  @Tag(12)
+  record ReportVoters(VnodeId vnode, long replicaSetEpoch, List<ReplicaIncarnation> voters)
+      implements Request<Done>, BetweenBrokers {}
 
   /**
    * Asks any broker to recover a root that has no leader, or without {@code acceptLoss}, only to

@@ -103,6 +103,18 @@ public final class LeaderState<C, R> implements Leadership<C, R> {
     return reconfiguration.newcomersOutOfReach();
   }
 
+  /** See {@code RaftHost.votersAsOf}. */
+  public List<ReplicaIncarnation> votersAsOf(long mapEpoch) {
+    return reconfiguration.votersAsOf(mapEpoch);
+  }
+
+  /** See {@code RaftHost.cancelMoveUpTo}. */
+  public void cancelMoveUpTo(long mapEpoch) {
+    if (reconfiguration.cancelMoveUpTo(mapEpoch)) {
+      onChange.request();
+    }
+  }
+
   /** See {@code RaftHost.moveReplica}. */
   public ReplicaMove.Stage moveReplica(ReplicaMove move) {
     onChange.request();

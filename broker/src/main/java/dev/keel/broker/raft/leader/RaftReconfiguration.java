@@ -54,13 +54,42 @@ final class RaftReconfiguration {
   /** Takes up a move, unless it has been already, and says how far it has come. */
   ReplicaMove.Stage request(ReplicaMove move) {
     ReplicaMove committed = node.committedMove();
-    if (move.supersedes(committed) && move.supersedes(requested)) {
-      requested = move;
-      toLog = move;
+    if (!cancelMoveUpTo(move.epoch() - 1)) {
+      takeUp(move);
     }
     return committed != null && committed.epoch() == move.epoch() && !node.isChangingMembers()
         ? stageOf(committed, node.configuration())
         : ReplicaMove.Stage.UNDER_WAY;
+  }
+
+  /**
+   * Calls off the move in progress, unless it is later than that epoch, and says whether there is
+   * such a move. The root goes beyond a move that has not ended only if a rollback has taken it
+   * back.
+   */
+  boolean cancelMoveUpTo(long epoch) {
+    ReplicaMove move = moveInProgress();
+    if (move == null || move.epoch() > epoch) {
+      return false;
+    }
+    takeUp(move.cancel());
+    return true;
+  }
+
+  private void takeUp(ReplicaMove move) {
+    if (move.supersedes(node.committedMove()) && move.supersedes(requested)) {
+      requested = move;
+      toLog = move;
+    }
+  }
+
+  List<ReplicaIncarnation> votersAsOf(long mapEpoch) {
+    ReplicaMove last = node.committedMove();
+    return node.isChangingMembers()
+            || node.configuration().isJoint()
+            || (last != null && last.epoch() > mapEpoch)
+        ? List.of()
+        : node.configuration().voters();
   }
 
   List<DiskId> newcomersOutOfReach() {
@@ -95,7 +124,12 @@ final class RaftReconfiguration {
       leaveJoint(move, configuration);
     } else if (move.cancelled()) {
       node.changeMembership(
-          membersOn(move.in(), configuration).getFirst(), MembershipChangeMode.REMOVE_MEMBER);
+          newcomersOf(move, configuration).getFirst(), MembershipChangeMode.REMOVE_MEMBER);
+    } else if (!predecessorsOf(move, configuration).isEmpty()) {
+      RaftConfiguration joint = configuration.joint(List.of(), predecessorsOf(move, configuration));
+      if (joint.isQuorum(this::hasJustAnswered)) {
+        node.changeVoters(joint, Step.BEGIN);
+      }
     } else {
       move.addedReplicas().stream()
           .filter(newcomer -> !configuration.learners().contains(newcomer))
@@ -159,9 +193,22 @@ final class RaftReconfiguration {
         && membersOn(move.out(), configuration).isEmpty()) {
       return ReplicaMove.Stage.MADE;
     }
-    return move.cancelled() && membersOn(move.in(), configuration).isEmpty()
+    return move.cancelled() && newcomersOf(move, configuration).isEmpty()
         ? ReplicaMove.Stage.UNDONE
         : ReplicaMove.Stage.UNDER_WAY;
+  }
+
+  private static List<ReplicaIncarnation> newcomersOf(
+      ReplicaMove move, RaftConfiguration configuration) {
+    return configuration.all().filter(move.addedReplicas()::contains).toList();
+  }
+
+  /** Voters on the newcomers' disks, left by a move that a rollback took back. They go first. */
+  private static List<ReplicaIncarnation> predecessorsOf(
+      ReplicaMove move, RaftConfiguration configuration) {
+    return configuration.voters().stream()
+        .filter(voter -> move.in().contains(voter.disk()) && !move.addedReplicas().contains(voter))
+        .toList();
   }
 
   private static List<ReplicaIncarnation> membersOn(

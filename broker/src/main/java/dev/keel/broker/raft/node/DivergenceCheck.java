@@ -19,16 +19,21 @@ public final class DivergenceCheck {
   private final ReplicaIncarnation self;
   private final int leastElectableTerm;
 
+  /** A start applies the snapshot, and the log up to its last change of members but one. */
+  private final long appliedAtStart;
+
+  /** The node must have just been started. */
   public DivergenceCheck(MicroRaftNode node, RaftLogRecovery log) {
     this.node = node;
+    this.appliedAtStart = node.commitIndex();
     this.self = log.replicaSetView().self();
     this.leastElectableTerm =
         Math.max(log.discardedFor(), log.replicaSetView().replicaSet().seeded() ? 1 : 0);
   }
 
   /**
-   * Null, unless the message contradicts an applied entry. A restart applies only the snapshot, and
-   * Raft then truncates the rest as usual. If the snapshot is wrong too, the whole log goes.
+   * Null, unless the message contradicts an applied entry. A restart applies less, and Raft then
+   * truncates the rest as usual. If what a start applies is wrong too, the whole log goes.
    */
   public @Nullable List<Bytes> logToRestartFrom(RaftRpc message) {
     return switch (message) {
@@ -46,7 +51,7 @@ public final class DivergenceCheck {
     if (leaderTerm < node.term().value()) {
       return null;
     }
-    if (node.commitIndex() > node.snapshot().getIndex()) {
+    if (node.commitIndex() > Math.max(appliedAtStart, node.snapshot().getIndex())) {
       return node.saveLog();
     }
     // Not simply the leader's term: it may be the rolled-back disk, and the only one to have that.

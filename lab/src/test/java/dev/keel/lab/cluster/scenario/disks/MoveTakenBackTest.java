@@ -7,7 +7,6 @@ import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.simulator.Drive;
 import dev.keel.simulator.World;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +17,6 @@ class MoveTakenBackTest {
   private final SimCluster cluster = new SimCluster(new World(1), 5, 1, StorageSettings.TINY);
 
   @Test
-  @ExpectedToFail(bug = 248, with = "under-replicated")
   void aVnodeWhoseLogHasTheMoveGetsThreeReplicasAgain() {
     cluster.createTopic("arrivals");
     List<SimBroker> ofVnode =
