@@ -6,11 +6,11 @@
 
 **Cause:** a connection that carried a large frame fell silent and was given up, but its next greeting was small, and was answered at once. So were heartbeats, gossip and the check of a suspected writer. Nobody took the broker for down.
 
-**Fix:** brokers pad their greetings and some pings to a full packet, and the answers are padded alike (`MtuProbe`). The link then counts as cut: writers and leaders fail over, gossip finds the broker down, and it finds itself in a minority.
-The same real brokers then waited at most 1.5 s, with the hole inbound, outbound or both.
+**Fix:** brokers pad their greetings, gossip's probes and some pings to a full packet, and the answers are padded alike (`MtuProbe`). The link then counts as cut: writers and leaders fail over, gossip finds the broker down, and it finds itself in a minority.
+The same real brokers then waited at most 1.4 s, with the hole inbound or outbound, and the status named the broker as down.
 
 The padding is 1,500 bytes. So a path between hosts with jumbo frames that carries 1,600 bytes but not 9,000 still goes unnoticed. So does a hole between a client and a broker alone.
 
 **Test:** `MtuBlackHoleTest`.
 
-**Cost:** a new field in `Hello`, `Welcome` and `Ping`. A broker sends and receives about 40 kB a second more, at any size of cluster, and 3 kB for each dial to another. Such a broker is lost after `--lost-after`, like any that is cut off. A cluster whose links all drop full packets no longer forms.
+**Cost:** a new field in `Hello`, `Welcome`, `Ping` and `GossipMessage`. A broker sends and receives about 40 kB a second more, at any size of cluster, and 3 kB for each dial to another. Such a broker is lost after `--lost-after`, like any that is cut off. A cluster whose links all drop full packets no longer forms.

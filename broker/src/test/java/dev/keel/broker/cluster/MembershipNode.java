@@ -12,6 +12,7 @@ import dev.keel.broker.identity.OffVolumeWatermark;
 import dev.keel.broker.identity.WatermarkTracker;
 import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.raft.api.Leadership;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.Broker;
@@ -178,7 +179,8 @@ final class MembershipNode {
             BrokerCondition.HEALTHY);
     var hello =
         new ClusterRequest.Exchange(
-            new GossipMessage(null, 0, stranger, List.of(), List.of(), null, null, true));
+            new GossipMessage(
+                null, 0, stranger, List.of(), List.of(), null, null, true, Bytes.EMPTY));
     return ((Result.Ok<GossipMessage>) ask(hello)).value().sender().incarnation();
   }
 

@@ -1,5 +1,6 @@
 package dev.keel.protocol.wire;
 
+import dev.keel.common.Bytes;
 import dev.keel.protocol.access.AccessList;
 import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.LeaderHint;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param accessVersion of the sender's list of access tokens, unless that is empty
  * @param accessUpdate in a reply, what the caller's list lacks
  * @param checked whether the sender has passed its startup rollback check
+ * @param padding tests that the path carries full packets; a reply has that of its probe
  */
 public record GossipMessage(
     @Nullable ClusterId cluster,
@@ -24,9 +26,15 @@ public record GossipMessage(
     List<LeaderHint> leaders,
     AccessList.@Nullable Version accessVersion,
     AccessList.@Nullable Update accessUpdate,
-    boolean checked) {
+    boolean checked,
+    Bytes padding) {
+  public GossipMessage paddedWith(Bytes bytes) {
+    return new GossipMessage(
+        cluster, epoch, sender, memberStates, leaders, accessVersion, accessUpdate, checked, bytes);
+  }
+
   public GossipMessage with(AccessList.@Nullable Update update) {
     return new GossipMessage(
-        cluster, epoch, sender, memberStates, leaders, accessVersion, update, checked);
+        cluster, epoch, sender, memberStates, leaders, accessVersion, update, checked, padding);
   }
 }

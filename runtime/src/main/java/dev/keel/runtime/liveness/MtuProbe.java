@@ -10,7 +10,7 @@ import java.time.Duration;
  */
 public final class MtuProbe {
   /** With its headers, more than one Ethernet packet holds. */
-  private static final Bytes PADDING = Bytes.wrap(new byte[1500]);
+  public static final Bytes PADDING = Bytes.wrap(new byte[1500]);
 
   private static final Duration SHORTEST_GAP = Duration.ofMillis(500);
 

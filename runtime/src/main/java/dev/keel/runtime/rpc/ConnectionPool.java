@@ -244,14 +244,6 @@ public final class ConnectionPool {
     }
   }
 
-  /** Takes the connection to an address down if its path no longer carries full packets. */
-  public void probeMtu(Address address) {
-    PeerConnection connection = byAddress.get(address);
-    if (connection != null) {
-      connection.probeMtu();
-    }
-  }
-
   /** Undoes one {@link #watch}. */
   public void unwatch(DiskId peer) {
     connection(peer).addWatches(-1);

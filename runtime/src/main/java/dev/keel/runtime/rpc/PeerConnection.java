@@ -201,10 +201,6 @@ final class PeerConnection implements Connection.Handler {
 
   void doubt() {
     doubtedUntil = now + shared.timeouts().ping();
-    probeMtu();
-  }
-
-  void probeMtu() {
     if (state == State.UP && mtu.isDue(now) && shared.slowness().doublings() == 0) {
       send(new Frame.Ping(mtu.padPing(now)));
     }
@@ -234,9 +230,6 @@ final class PeerConnection implements Connection.Handler {
       close();
     } else if (state != State.DOWN) {
       act(action);
-      if (isUrgent()) {
-        probeMtu();
-      }
     } else if (socket != null && backoff.hasTimedOut(now, detector.doublings())) {
       fail();
     }

@@ -2,6 +2,7 @@ package dev.keel.broker.liveness.gossip;
 
 import dev.keel.broker.access.AccessListStore;
 import dev.keel.broker.cluster.map.ClusterMapStore;
+import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.access.AccessList;
 import dev.keel.protocol.cluster.Address;
@@ -17,6 +18,7 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.protocol.wire.GossipMessage;
+import dev.keel.runtime.liveness.MtuProbe;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -63,9 +65,19 @@ public final class GossipMessenger {
 
   /** The same, and runs {@code late} if that disk replies after all. Its news is then dropped. */
   public void ping(Broker peer, Duration patience, Consumer<Boolean> reached, Runnable late) {
+    ping(peer, Bytes.EMPTY, patience, reached, late);
+  }
+
+  /** A ping that is answered only if the path carries full packets, both ways. */
+  void probe(Broker peer, Duration patience, Consumer<Boolean> reached) {
+    ping(peer, MtuProbe.PADDING, patience, reached, () -> {});
+  }
+
+  private void ping(
+      Broker peer, Bytes padding, Duration patience, Consumer<Boolean> reached, Runnable late) {
     calls.call(
         peer.address(),
-        new ClusterRequest.Ping(newsFor(peer.disk())),
+        new ClusterRequest.Ping(newsFor(peer.disk()).paddedWith(padding)),
         patience,
         reply -> reached.accept(isFrom(peer, reply.then(gossip -> hear(gossip, peer.address())))),
         reply -> {
@@ -138,7 +150,10 @@ public final class GossipMessenger {
   }
 
   public Result<GossipMessage> answerPing(GossipMessage gossip) {
-    return hear(gossip).map(heard -> withTokensFor(heard, newsFor(heard.sender().disk())));
+    return hear(gossip)
+        .map(
+            heard ->
+                withTokensFor(heard, newsFor(heard.sender().disk())).paddedWith(heard.padding()));
   }
 
   public Result<GossipMessage> answerExchange(GossipMessage gossip) {
@@ -178,7 +193,8 @@ public final class GossipMessenger {
         leaders,
         accessList.version(),
         null,
-        hasPassedCheck.getAsBoolean());
+        hasPassedCheck.getAsBoolean(),
+        Bytes.EMPTY);
   }
 
   /**

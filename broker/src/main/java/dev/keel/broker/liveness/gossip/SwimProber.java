@@ -57,16 +57,14 @@ public final class SwimProber {
   }
 
   public void probeForAnother(Broker target, Callback<ClusterRequest.Probed> done) {
-    calls.probeMtu(target.address());
-    gossipMessenger.ping(
+    gossipMessenger.probe(
         target, beforeSuspecting(PATIENCE), reached -> done.ok(new ClusterRequest.Probed(reached)));
   }
 
   /** Only a prompt answer eases doubt, or a slow broker would keep talking itself out of it. */
   private void probe(MemberState target) {
     long sentNanos = loop.nanoTime();
-    calls.probeMtu(target.address());
-    gossipMessenger.ping(
+    gossipMessenger.probe(
         target.broker(),
         members.doubt().stretch(PATIENCE),
         reached -> {

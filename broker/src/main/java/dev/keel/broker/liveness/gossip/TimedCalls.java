@@ -29,11 +29,6 @@ public final class TimedCalls {
     return patience.multipliedBy(1L << Math.min(mostDoublings, connections.timeoutDoublings()));
   }
 
-  /** The next call to the address is answered only if its path carries full packets. */
-  void probeMtu(Address address) {
-    connections.probeMtu(address);
-  }
-
   public <R> void call(Address address, Request<R> request, Duration patience, Callback<R> done) {
     call(address, request, patience, done, Callback.ignore());
   }

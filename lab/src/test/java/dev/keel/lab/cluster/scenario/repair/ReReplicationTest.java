@@ -7,7 +7,9 @@ import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
+import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.protocol.wire.Frame;
+import dev.keel.protocol.wire.GossipMessage;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -152,6 +154,8 @@ class ReReplicationTest {
       case Frame.Hello hello -> hello.padding().length();
       case Frame.Welcome welcome -> welcome.padding().length();
       case Frame.Ping ping -> ping.padding().length();
+      case Frame.Call(long id, ClusterRequest.Ping(GossipMessage probe)) ->
+          2 * probe.padding().length(); // Its reply has as much.
       default -> 0;
     };
   }
