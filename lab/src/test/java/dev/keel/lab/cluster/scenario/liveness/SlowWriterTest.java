@@ -6,6 +6,8 @@ import dev.keel.client.Producer;
 import dev.keel.lab.cluster.harness.Incompressible;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.Ring;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,18 +50,19 @@ class SlowWriterTest {
   @Test
   void twoSlowDisksOfSevenAreDegradedThoughTheyFollowOneWriter() {
     SimCluster seven = new SimCluster(1, 7, StorageSettings.SMALL);
-    var followers = seven.createTopic(TOPIC).ranges().getFirst().placement().followers();
+    String topic = topicWhoseVnodeCanDoWithoutItsFollowers(seven);
+    var followers = seven.describe(topic).ranges().getFirst().placement().followers();
     Producer feed = seven.client().producer();
-    seven.publish(TOPIC, "a1");
+    seven.publish(topic, "a1");
     Duration flush = Duration.ofMillis(1500);
     followers.forEach(disk -> seven.withDisk(disk).machine().drive().setUsualFlush(flush, flush));
 
     for (int i = 0; i < 600; i++) {
-      sends.add(feed.send(TOPIC, "a", "a2"));
+      sends.add(feed.send(topic, "a", "a2"));
       seven.runFor(Duration.ofMillis(50));
     }
 
-    assertThat(seven.describe(TOPIC).ranges().getFirst().placement().replicas())
+    assertThat(seven.describe(topic).ranges().getFirst().placement().replicas())
         .doesNotContainAnyElementsOf(followers);
   }
 
@@ -75,6 +78,18 @@ class SlowWriterTest {
     sends.add(producer.send(TOPIC, "a", "last"));
 
     assertAllAcknowledgedWithin(Duration.ofSeconds(2));
+  }
+
+  /** A vnode with two slow disks of three is itself too slow to move anything. */
+  private static String topicWhoseVnodeCanDoWithoutItsFollowers(SimCluster cluster) {
+    for (int i = 0; ; i++) {
+      String topic = TOPIC + i;
+      var followers = cluster.createTopic(topic).ranges().getFirst().placement().followers();
+      ClusterMap map = cluster.await(cluster.admin().freshView()).map();
+      if (!map.ring().at(Ring.hashOf(topic)).replicaSet().disks().containsAll(followers)) {
+        return topic;
+      }
+    }
   }
 
   private void narrowTheLinkTo(SimBroker other) {
