@@ -87,6 +87,7 @@ class GatewayTest {
       {"records":[{"key":"\\ud800","value":""}]}               | 'records[0].key' must be valid Unicode
       {"records":[{"key":"","value":"","headers":{"a":1}}]}    | 'records[0].headers.a' must be text
       {"records":[{"key":"","value":""}],"producer":"p"}       | give both or neither
+      {"records":[{"key":"","value":""}],"producer":"(orphans)-","sequence":0} | is kept for
       """)
   void aBadPublicationIsToldWhatIsWrong(String body, String complaint) throws IOException {
     aBadRequestIsToldWhatIsWrong("POST /v1/topics/t/records", body, complaint);

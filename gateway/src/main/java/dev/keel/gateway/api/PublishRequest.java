@@ -6,6 +6,7 @@ import dev.keel.common.KeelException;
 import dev.keel.common.NewRecord;
 import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.protocol.record.RecordPacker;
+import dev.keel.protocol.segment.ProducerId;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,17 @@ public record PublishRequest(
     return new PublishRequest(
         topic,
         records,
-        producer.map(name -> options.named(name, sequence.orElseThrow())).orElse(null));
+        producer.map(name -> named(options, name, sequence.orElseThrow())).orElse(null));
+  }
+
+  /** A gateway gives each owner its own names, which a republisher's must not be. */
+  public static ProducerOptions named(ProducerOptions options, String name, long sequence) {
+    if (name.startsWith(ProducerId.REPUBLISHER)) {
+      throw KeelException.refused(
+          ErrorCode.BAD_REQUEST,
+          "That producer's name is kept for 'keel orphans republish': choose another.");
+    }
+    return options.named(name, sequence);
   }
 
   public void requireRecordsWithin(int maxRecordBytes) {

@@ -169,7 +169,8 @@ final class ProduceStream extends ServedCall<ProduceResponse> {
       TopicId topic = topicIdOf(message);
       named =
           client.producer(
-              SharedProducer.OPTIONS.named(message.getProducer(), message.getSequence()),
+              PublishRequest.named(
+                  SharedProducer.OPTIONS, message.getProducer(), message.getSequence()),
               new NameTerms(caller.owner(), new SequenceRules(true, topic, false)));
     }
     return named;
