@@ -10,4 +10,4 @@
 
 **Test:** `OddBootstrapTokenTest`. `BootstrapReplacementTest` shows that the three rolling restarts still work.
 
-**Cost:** a secret in each broker's greeting. A broker that misses a step of a token's replacement is cut off until it has the file.
+**Cost:** a secret in each broker's greeting. A broker that misses a step of a token's replacement is turned away by those that are ahead of it, or they by it, until it has the file. It may still say that it is ready.

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the secret that a caller presents into a {@link Principal}. A broker's process has one. */
@@ -55,6 +54,14 @@ public final class Authenticator {
       Failure.refused(
           ErrorCode.UNAVAILABLE,
           "The access token may have been revoked: the broker has heard so, and cannot confirm it until the root answers.");
+
+  static final Failure OTHER_GATEWAY =
+      Failure.refused(
+          ErrorCode.UNAVAILABLE,
+          "Two brokers have different bootstrap tokens: give every broker the same file.");
+
+  /** No issued token reaches it. */
+  private static final long GATEWAY_ID = 999_999_999_999_999_999L;
 
   private static final List<AccessRule> ALL_RIGHTS =
       List.of(
@@ -108,7 +115,7 @@ public final class Authenticator {
    * not logged: a gateway checks and logs each of its own callers.
    */
   public Optional<AccessSecret> gatewaySecret() {
-    return derive(GATEWAY).stream().findFirst();
+    return derive(GATEWAY).stream().findFirst().map(own -> new AccessSecret(GATEWAY_ID, own.key()));
   }
 
   /** What this broker greets others with, if it checks tokens. It gives a client no right. */
@@ -249,17 +256,19 @@ public final class Authenticator {
 
   /** Whether a secret names a token that is newer than this broker's list. */
   public boolean isAhead(@Nullable AccessSecret secret) {
-    return secret != null && secret.id() > known.list().created();
+    return secret != null && secret.id() != GATEWAY_ID && secret.id() > known.list().created();
   }
 
   private Result<Principal> find(AccessSecret secret, String origin) {
     Bytes hash = secret.hash();
-    if (secret.id() == AccessSecret.BOOTSTRAP_ID) {
-      return Stream.concat(operators.stream(), gateways.stream())
-          .filter(state -> state.hasHash(hash))
-          .findFirst()
-          .map(state -> Result.ok(new Principal(state, origin, operators.contains(state))))
-          .orElse(Result.failed(WRONG_TOKEN));
+    if (secret.id() == AccessSecret.BOOTSTRAP_ID || secret.id() == GATEWAY_ID) {
+      boolean isOperator = secret.id() == AccessSecret.BOOTSTRAP_ID;
+      return (isOperator ? operators : gateways)
+          .stream()
+              .filter(state -> state.hasHash(hash))
+              .findFirst()
+              .map(state -> Result.ok(new Principal(state, origin, isOperator)))
+              .orElse(Result.failed(isOperator ? WRONG_TOKEN : OTHER_GATEWAY));
     }
     Known now = known;
     if (now.list().isRevoked(secret.id())) {

@@ -9,6 +9,7 @@ import dev.keel.protocol.access.AccessPolicy;
 import dev.keel.protocol.access.AccessRule;
 import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.access.AccessToken;
+import dev.keel.protocol.result.Result;
 import java.security.SecureRandom;
 import java.util.BitSet;
 import java.util.List;
@@ -34,6 +35,16 @@ class AuthenticatorTest {
     authenticator.authenticate(bootstrap.reveal(), "HTTP");
     assertThatThrownBy(() -> authenticator.authenticate(issued.reveal(), "HTTP"))
         .hasMessageContaining("missed a revocation");
+  }
+
+  /** The gateway would pass a refusal on, as if it were about its caller's token. */
+  @Test
+  void aGatewayWithAnotherBootstrapTokenIsToldToTryAgain() {
+    var other = new Authenticator(AccessSecret.generate(0, new SecureRandom()));
+
+    assertThat(other.accepts(other.gatewaySecret().orElseThrow())).isTrue();
+    assertThat(authenticator.identify(other.gatewaySecret().orElseThrow(), "Keel"))
+        .isEqualTo(Result.failed(Authenticator.OTHER_GATEWAY));
   }
 
   @Test
