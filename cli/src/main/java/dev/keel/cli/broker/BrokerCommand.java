@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -57,6 +59,7 @@ public final class BrokerCommand implements Runnable {
   public static final String LISTENING = "is listening at";
 
   private static final int JOIN_PATIENCE_SECONDS = 10;
+  private static final int LAST_WORDS_SECONDS = 5;
   private static final Logger LOG = LoggerFactory.getLogger(BrokerCommand.class);
 
   @Option(
@@ -262,7 +265,14 @@ public final class BrokerCommand implements Runnable {
     CompletableFuture.delayedExecutor(JOIN_PATIENCE_SECONDS, TimeUnit.SECONDS)
         .execute(() -> explainIfNoCluster(broker.node()));
 
-    stop.join();
+    try {
+      stop.join();
+    } catch (CompletionException mustStop) {
+      // The loops still run, and printing the reason blocks if standard error is not read.
+      CompletableFuture.delayedExecutor(LAST_WORDS_SECONDS, TimeUnit.SECONDS, Runnable::run)
+          .execute(() -> Runtime.getRuntime().halt(ExitCode.SOFTWARE));
+      throw mustStop;
+    }
     LOG.info("Asked to stop: handing this broker's work to the others.");
 
     CompletableFuture<Done> handedOver = new CompletableFuture<>();
