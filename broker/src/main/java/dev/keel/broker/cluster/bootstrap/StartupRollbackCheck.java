@@ -325,7 +325,9 @@ public final class StartupRollbackCheck {
   private void count(CheckDisk.Verdict verdict, boolean peerIsBehind) {
     BrokerId peer = verdict.peer();
     long age = loop.nanoTime() - startNanos;
+    // The epochs of a history that a restore has ended say nothing of this one's.
     if (!hasPassed()
+        && verdict.finding() == CheckDisk.Finding.SOUND
         && age < Math.min(DATES_THE_START_FOR.toNanos(), verdict.sinceRemovalNanos())) {
       startEpoch = Math.max(startEpoch, verdict.epoch());
     }

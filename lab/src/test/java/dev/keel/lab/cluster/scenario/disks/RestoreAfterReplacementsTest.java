@@ -148,6 +148,31 @@ class RestoreAfterReplacementsTest {
     assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsExactly("a1");
   }
 
+  /** Its epoch is far ahead, since two brokers once started without the third. */
+  @Test
+  void aMissedBrokerDoesNotMakeALaterRemovalLookOld() {
+    SimBroker missed = three.getLast();
+    missed.allowToStop();
+    three.forEach(broker -> broker.machine().kill());
+    three.subList(1, 3).forEach(SimBroker::start);
+    cluster.runFor(ofSeconds(5));
+    three.subList(0, 2).forEach(backup::putBack);
+    missed.restart();
+    cluster.runFor(ofSeconds(3));
+    three.subList(0, 2).forEach(SimBroker::start);
+    cluster.runUntil(() -> missed.whyStopped().isPresent());
+    backup.putBack(missed);
+    missed.start();
+    cluster.runFor(ofSeconds(10));
+    addBroker();
+
+    SimBroker removed = three.getFirst();
+    cluster.await(cluster.newClient().keel().clusterAdmin().drains().remove(removed.toString()));
+    cluster.runFor(ofSeconds(60));
+
+    assertThat(removed.isOnTheRosterOf(missed)).isFalse();
+  }
+
   /** The copies ask it, since it is on their roster. */
   @Test
   void soTheyDoThoughOneOfThemWasNotPutBack() {
