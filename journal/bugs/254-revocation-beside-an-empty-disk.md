@@ -8,6 +8,6 @@
 
 **Fix:** while some broker has a new disk, and those that have kept theirs are no quorum, only the bootstrap token is served.
 
-**Test:** `RevocationBesideAnEmptyDiskTest`.
+**Test:** `ForgottenRevocationTest`.
 
 **Cost:** other tokens get `UNAVAILABLE` there, until one more broker returns or the root has taken in the new disk. An operator who recovers the root needs the bootstrap token.

@@ -137,8 +137,12 @@ public final class AccessListStore {
       diskLoop.schedule(DiskFullRetries.WRITE, this::save);
       return;
     }
-    if (!unsaved.compareAndSet(list, null)) {
-      diskLoop.execute(this::save);
-    }
+    // In a task of its own, which on the simulator too begins only once the flush has ended.
+    diskLoop.execute(
+        () -> {
+          if (!unsaved.compareAndSet(list, null)) {
+            save();
+          }
+        });
   }
 }

@@ -369,7 +369,7 @@ public final class Membership {
           mapWriter.listTokens(list.after(), list.replyTo(done));
       case Ping ping when !copyCheck.hasPassed() -> done.fail(STARTING);
       case Exchange exchange when !copyCheck.hasPassed() -> done.fail(STARTING);
-      case Ping ping -> ping.replyTo(done).complete(gossipMessenger.answerPing(ping.gossip()));
+      case Ping ping -> gossipMessenger.answerPing(ping.gossip(), ping.replyTo(done));
       case Exchange exchange ->
           exchange.replyTo(done).complete(gossipMessenger.answerExchange(exchange.gossip()));
       case GetWatermarks getWatermarks ->
@@ -386,7 +386,9 @@ public final class Membership {
     mapWriter.revokeToken(
         request,
         done.delegateFailure(
-            committed -> RevocationSpread.run(rosterPeers, gossipMessenger, done)));
+            committed ->
+                accessList.afterSave(
+                    () -> RevocationSpread.run(rosterPeers, gossipMessenger, done))));
   }
 
   private void beginToGossip(Loop loop) {

@@ -3,22 +3,30 @@ package dev.keel.broker.identity;
 import dev.keel.protocol.access.AccessList;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.runtime.Disk;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * The file with this broker's copy of the list of access tokens. It holds hashes, and no secret.
+ * The files with this broker's copy of the list of access tokens. They hold hashes, and no secret.
+ * There are two alike, since this may be the only broker up that knows of a revocation.
  */
 public final class AccessListFile {
-  private static final SingleRecordFile<AccessList> FILE =
-      new SingleRecordFile<>("access-tokens", 1, Codec.of(AccessList.class));
+  private static final List<SingleRecordFile<AccessList>> FILES =
+      Stream.of("access-tokens", "access-tokens-copy")
+          .map(name -> new SingleRecordFile<>(name, 1, Codec.of(AccessList.class)))
+          .toList();
 
   private AccessListFile() {}
 
-  /** A damaged file reads as an empty list, which admits no token until gossip has refilled it. */
+  /** With both damaged the list is empty, and admits no token until gossip has refilled it. */
   public static AccessList read(Disk disk) {
-    return FILE.readIfIntact(disk).orElse(AccessList.EMPTY);
+    return FILES.stream()
+        .flatMap(file -> file.readIfIntact(disk).stream())
+        .findFirst()
+        .orElse(AccessList.EMPTY);
   }
 
   public static void replace(Disk disk, AccessList list) {
-    FILE.replace(disk, list);
+    FILES.forEach(file -> file.replace(disk, list));
   }
 }

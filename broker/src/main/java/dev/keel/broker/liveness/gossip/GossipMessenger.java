@@ -87,7 +87,7 @@ public final class GossipMessenger {
         });
   }
 
-  /** Answers whether that very disk has taken in all the revocations that this broker knows. */
+  /** Answers whether that very disk has saved all the revocations that this broker knows. */
   public void tellRevocations(Broker peer, Consumer<Boolean> heard) {
     AccessList list = accessList.current();
     call(
@@ -149,11 +149,17 @@ public final class GossipMessenger {
     call(address, new ClusterRequest.PreInitExchange(everything()), PATIENCE, done);
   }
 
-  public Result<GossipMessage> answerPing(GossipMessage gossip) {
-    return hear(gossip)
-        .map(
-            heard ->
-                withTokensFor(heard, newsFor(heard.sender().disk())).paddedWith(heard.padding()));
+  /** Only {@link #tellRevocations} pings with tokens, and counts on their being saved. */
+  public void answerPing(GossipMessage gossip, Callback<GossipMessage> done) {
+    var reply =
+        hear(gossip)
+            .map(heard -> withTokensFor(heard, newsFor(heard.sender().disk())))
+            .map(news -> news.paddedWith(gossip.padding()));
+    if (gossip.accessUpdate() == null) {
+      done.complete(reply);
+    } else {
+      accessList.afterSave(() -> done.complete(reply));
+    }
   }
 
   public Result<GossipMessage> answerExchange(GossipMessage gossip) {
