@@ -27,9 +27,10 @@ import org.junit.jupiter.api.Test;
 /** One vnode takes 500 commits a second, from members that each commit every two. */
 class CommitCostTest {
   private static final int GROUPS = 1_000;
+  private static final int CLUSTERS = 24;
   private static final Duration PERIOD = ofSeconds(2);
 
-  private final SimCluster cluster = new SimCluster(new World(1), 3, 1, StorageSettings.DEFAULT);
+  private SimCluster cluster = new SimCluster(new World(1), 3, 1, StorageSettings.DEFAULT);
   private long raftFrames;
   private long commits;
 
@@ -78,19 +79,23 @@ class CommitCostTest {
     assertThat(spent.dividedBy(100)).isLessThan(spentUnheld.dividedBy(100).plusMillis(1));
   }
 
+  /** One cluster's mean is from 3.5 to over 6 ms by chance, so this takes that of many. */
   @Test
   void andItsCommitTakesUnderFiveMilliseconds() {
-    cluster.createTopic("alarms");
-    var member = cluster.await(cluster.client().join("pager", List.of("alarms"), Start.EARLIEST));
     Duration spent = Duration.ZERO;
-
-    for (int i = 0; i < 100; i++) {
-      cluster.publish("alarms", "alarm");
-      Delivery batch = cluster.await(member.poll(1, PERIOD));
-      spent = spent.plus(timeOf(() -> member.commit(batch.cursor())));
+    for (int seed = 1; seed <= CLUSTERS; seed++) {
+      cluster = new SimCluster(new World(seed), 3, 1, StorageSettings.DEFAULT);
+      commitSteadily();
+      cluster.createTopic("alarms");
+      var member = cluster.await(cluster.client().join("pager", List.of("alarms"), Start.EARLIEST));
+      for (int i = 0; i < 100; i++) {
+        cluster.publish("alarms", "alarm");
+        Delivery batch = cluster.await(member.poll(1, PERIOD));
+        spent = spent.plus(timeOf(() -> member.commit(batch.cursor())));
+      }
     }
 
-    assertThat(spent.dividedBy(100)).isLessThan(ofMillis(5));
+    assertThat(spent.dividedBy(100 * CLUSTERS)).isLessThan(ofMillis(5));
   }
 
   @Test
