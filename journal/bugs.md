@@ -248,7 +248,9 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [245](bugs/245-resend-cut-differently.md) | A resend in other batches stopped an idempotent Sarama producer, or was stored twice | fixed |
 | [246](bugs/246-second-recovery-below-cursors.md) | A vnode's second recovery could go on below live cursors | fixed |
 | [247](bugs/247-snapshot-of-the-other-history.md) | The witness of a late rollback acknowledges a snapshot of the other history, and its group stops | fixed |
-| [248](bugs/248-move-taken-back.md) | After a late rollback that took back a replica's move, a vnode stays under-replicated or has no leader | **open** |
+| [248](bugs/248-move-taken-back.md) | After a late rollback that took back a replica's move, a vnode stays under-replicated or has no leader | fixed |
+| [249](bugs/249-mtu-black-hole.md) | One broker whose link dropped full-size packets stalled most topics for as long as that lasted | fixed |
+| [250](bugs/250-cold-gateway.md) | A producer that failed over to a gateway that had served nobody waited over 2 s | fixed |
 | [251](bugs/251-skips-outside-every-budget.md) | Groups' skips were outside every budget | fixed |
 | [252](bugs/252-forged-ends-stall-the-control-loop.md) | A cursor with many forged ends kept a topic's leader busy | fixed |
 | [253](bugs/253-partial-skip-called-refused.md) | A group's skip that held in some topics was called refused | fixed |
@@ -256,12 +258,18 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [255](bugs/255-recovery-brings-back-an-old-retention.md) | A vnode's recovery brought back an old retention, which deleted intact records | fixed |
 | [256](bugs/256-republish-under-another-token.md) | `keel orphans republish` stored the records twice if it was repeated under another token | fixed |
 | [257](bugs/257-size-retention-after-a-recovery.md) | After a vnode's recovery, retention by size deleted some of the newest records | fixed |
+| [258](bugs/258-librdkafka-waits-twice.md) | At a frozen listener librdkafka waited for two timeouts, and the documented settings missed 2 s | **open** |
 | [259](bugs/259-deleted-files-come-back-on-a-full-disk.md) | After a power cut, deleted files came back onto a full disk, and the broker could not start | fixed |
 | [260](bugs/260-blocked-log.md) | A broker whose standard error blocked hung, and its clients never left it | fixed |
 | [261](bugs/261-small-records-called-too-large.md) | A named Java producer called the records before an oversized one too large | fixed |
 | [262](bugs/262-restore-over-the-live-files.md) | The guide let a backup be unpacked over the live files | fixed |
 | [263](bugs/263-tail-counted-as-kept.md) | After a vnode's recovery, retention by size counted a failed writer's tail as kept | fixed |
 | [264](bugs/264-sarama-after-an-outage.md) | After a long outage an idempotent Sarama producer never sent again | fixed |
+| [266](bugs/266-republisher-names-at-the-gateways.md) | HTTP and gRPC ignored the rule for a republisher's names | fixed |
+| [267](bugs/267-revocation-forgotten-by-a-kept-disk.md) | A revoked token worked again if the one broker that knew had not saved it | fixed |
+| [268](bugs/268-gateway-passes-on-its-own-refusal.md) | After a missed step of a token's replacement, gateways called valid tokens invalid | fixed |
+| [269](bugs/269-removed-broker-rejoins-after-a-restore.md) | After a restore that had first missed a broker, a removed broker joined again by itself | fixed |
+| [270](bugs/270-blocked-log-keeps-a-broker-running.md) | A broker that had to stop ran on while its standard error was blocked | fixed |
 
 ## Before the numbered list
 
