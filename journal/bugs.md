@@ -258,7 +258,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [255](bugs/255-recovery-brings-back-an-old-retention.md) | A vnode's recovery brought back an old retention, which deleted intact records | fixed |
 | [256](bugs/256-republish-under-another-token.md) | `keel orphans republish` stored the records twice if it was repeated under another token | fixed |
 | [257](bugs/257-size-retention-after-a-recovery.md) | After a vnode's recovery, retention by size deleted some of the newest records | fixed |
-| [258](bugs/258-librdkafka-waits-twice.md) | At a frozen listener librdkafka waited for two timeouts, and the documented settings missed 2 s | **open** |
+| [258](bugs/258-librdkafka-waits-twice.md) | At a frozen listener librdkafka waited for two timeouts, and the documented settings missed 2 s | fixed |
 | [259](bugs/259-deleted-files-come-back-on-a-full-disk.md) | After a power cut, deleted files came back onto a full disk, and the broker could not start | fixed |
 | [260](bugs/260-blocked-log.md) | A broker whose standard error blocked hung, and its clients never left it | fixed |
 | [261](bugs/261-small-records-called-too-large.md) | A named Java producer called the records before an oversized one too large | fixed |

@@ -16,7 +16,7 @@
 | 500 | both, with a refresh every 0.2 s | 1.2 to 2.4 s, and once a whole pause of 7 s, which was not traced | 3 of 7 |
 | 3,000 | `enable.sparse.connections=false` | 3.4 to 4.2 s: one timeout | 7 of 7 |
 
-**Open:** the second timeout with librdkafka's default of sparse connections, and the occasional miss without, are part of [bug 78](78-gateway-failover.md).
+**Left:** the second timeout with librdkafka's default of sparse connections, and the occasional miss without, are part of [bug 78](78-gateway-failover.md).
 
 **Test:** `WarmGatewaysIT` for Keel's part. `FrozenListenerIT` shows bug 78, with the Java producer. No test has these settings, since it would have to be timed.
 
