@@ -21,7 +21,7 @@ leader refuses every request beyond its arc, and a command proposed under an ear
 
 **The child never loses its state.** While the child is pending, a replica starts only from the handover, which is the same on every replica, whether it applied the entry
 or restored a snapshot. The root completes the split only after the child's leader has passed a ReadIndex round, so a majority has flushed the handover. A replica that
-starts later starts from the handover or, once its parent's replica is past that, empty. It is then a lagging follower: it cannot win an election, and gets a snapshot. A replica that restarts keeps the child's Raft log that it has.
+starts later starts from the handover or, if a leader or candidate turns to it first, empty. It is then a lagging follower: it cannot win an election, and gets a snapshot. A replica that restarts keeps the child's Raft log that it has.
 
 **Moves.** A split is ordered only while the parent has no move, and the map allows neither vnode one until the split is complete. So the child's first voters are the parent's.
 That blocks no repair: a split needs the same majority as a move.

@@ -7,8 +7,8 @@
 **Cause:** the map said that the split was complete, and the parent's log had no split. So both vnodes managed the child's topics, and only the child heard of a change of settings.
 
 **Fix:** that map now [mostly loses](230-map-taken-back.md). Where it does not, a leader whose state reaches into a child's arc splits, whether or not the child is pending.
-A replica of the child waits for that handover as long as its broker's replica of the parent has the arc. It then has later terms than the first history's, and wins.
+A replica of the child waits for that handover as long as its broker's replica of the parent has the arc [in a later term](265-child-waits-for-its-parent.md). It then has later terms than the first history's, and wins.
 
 **Test:** `AfterALateRollbackTest.aLongerRetentionKeepsRecordsThoughASplitWasTakenBack`, and `SplitTakenBackTest.aSplitThatOnlyTheMapHasIsMadeAgainFromTheLaterState`.
 
-**Cost:** a broker that was down for a split starts its replica of the child only once that of the parent has caught up.
+**Cost:** none, since the fix of 265.

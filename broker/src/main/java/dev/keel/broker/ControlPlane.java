@@ -351,7 +351,7 @@ final class ControlPlane implements RpcHandler {
     if (from != null && notice instanceof Notice.Raft message) {
       if (mayBeReplica(from) && rootWitness.admits(message)) {
         membership.connections().heardFrom(from);
-        raft.receive(from, message.group(), message.message());
+        vnodes.receive(from, message.group(), message.message());
       }
     } else if (notice instanceof Notice.Watch(DiskId peer)) {
       watcher.subscribe(caller, peer);

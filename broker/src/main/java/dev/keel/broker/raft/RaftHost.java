@@ -16,6 +16,7 @@ import dev.keel.broker.raft.log.RaftLogRecord;
 import dev.keel.broker.raft.log.RaftLogRecovery;
 import dev.keel.broker.raft.log.SeededRaftLog;
 import dev.keel.broker.raft.message.RaftEnvelope;
+import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.broker.raft.node.EntryApplier;
 import dev.keel.broker.raft.node.FollowerProgressTracker;
 import dev.keel.broker.raft.node.SurvivorLog;
@@ -220,6 +221,29 @@ public final class RaftHost {
   /** The commands that the replica here has in its log, and does not know to be committed. */
   public Stream<Bytes> unappliedCommands(VnodeId group) {
     return Stream.ofNullable(replicas.get(group)).flatMap(RaftReplica::unappliedCommands);
+  }
+
+  /**
+   * Whether the log here proves that a leader of a later term was established before any unapplied
+   * command that is {@code excluded}.
+   */
+  public boolean hadLeaderAfter(VnodeId group, Term term, Predicate<Bytes> excluded) {
+    RaftReplica<?, ?> replica = replicas.get(group);
+    return replica != null && replica.hadLeaderAfter(term, excluded);
+  }
+
+  /** The term in which the sender's log ends, if the message is a leader's or a candidate's. */
+  public static Optional<Term> termOfSendersLog(Bytes message) {
+    return decode(message)
+        .flatMap(
+            envelope ->
+                switch (envelope.message()) {
+                  case RaftRpc.AppendEntries append -> Optional.of(new Term(append.term()));
+                  case RaftRpc.InstallSnapshot offer -> Optional.of(new Term(offer.term()));
+                  case RaftRpc.RequestPreVote request -> Optional.of(new Term(request.lastTerm()));
+                  case RaftRpc.RequestVote request -> Optional.of(new Term(request.lastTerm()));
+                  default -> Optional.empty();
+                });
   }
 
   /** For each running replica whose group has ever moved. */

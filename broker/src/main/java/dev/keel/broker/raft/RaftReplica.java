@@ -24,11 +24,13 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.LoggedMove;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
+import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.runtime.Deferred;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -167,6 +169,17 @@ final class RaftReplica<C, R> {
                 operation instanceof RaftEntryPayload.Commands commands
                     ? commands.encoded().stream()
                     : Stream.empty());
+  }
+
+  /** Only an established leader proposes commands. A term's first entry alone proves nothing. */
+  boolean hadLeaderAfter(Term term, Predicate<Bytes> excluded) {
+    return logEnd().lastTerm().isAfter(term)
+        && (node.lastAppliedTerm().isAfter(term)
+            || node.unappliedOperations()
+                .filter(RaftEntryPayload.Commands.class::isInstance)
+                .map(RaftEntryPayload.Commands.class::cast)
+                .takeWhile(commands -> commands.encoded().stream().noneMatch(excluded))
+                .anyMatch(commands -> commands.term().isAfter(term)));
   }
 
   Optional<LoggedMove> latestMove() {

@@ -1,7 +1,5 @@
 package dev.keel.broker.vnode;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.keel.broker.cluster.Membership;
 import dev.keel.broker.limits.RequestWaits;
 import dev.keel.broker.monitoring.StateMetrics;
@@ -9,6 +7,7 @@ import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.raft.api.Leadership;
 import dev.keel.broker.raft.api.RoleListener;
 import dev.keel.broker.root.RootReplica;
+import dev.keel.common.Bytes;
 import dev.keel.common.Done;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
@@ -116,10 +115,7 @@ public final class VnodeHost {
             && replicaSet.replicas().contains(ReplicaIncarnation.initial(context.self())));
   }
 
-  /**
-   * Starts each child from the state that its parent's replica here has handed over, or empty once
-   * its split is complete and no handover can come any more.
-   */
+  /** Starts each child from the state that its parent's replica here has handed over. */
   private void takeHandovers() {
     for (VnodeRoleListener parent : List.copyOf(replicas.values())) {
       SplitHandover handover = parent.state.handover();
@@ -134,29 +130,42 @@ public final class VnodeHost {
         start(handover.child(), replicaSet);
       }
     }
-    for (Vnode child :
-        awaitingHandover.isEmpty() ? List.<Vnode>of() : context.router().ring().vnodes()) {
-      if (awaitingHandover.contains(child.id())
-          && child.parent() == null
-          && !isYetToBeSplitOff(child)) {
-        awaitingHandover.remove(child.id());
-        start(child.id(), child.replicaSet());
-      }
-    }
   }
 
   /**
-   * A replica here that still has the child's arc is usually just behind. But a late rollback may
-   * have taken the split out of its log, and then it has the later state of that arc.
+   * Takes a Raft message from a peer. Once a split is complete, a replica that has missed it starts
+   * empty, as soon as a leader or candidate turns to it.
    */
-  private boolean isYetToBeSplitOff(Vnode child) {
+  public void receive(DiskId from, VnodeId group, Bytes message) {
+    if (awaitingHandover.contains(group)) {
+      takeHandovers(); // One may have come earlier in this turn.
+    }
+    if (awaitingHandover.contains(group)) {
+      Vnode child = context.router().ring().find(group).orElseThrow();
+      if (child.parent() == null
+          && RaftHost.termOfSendersLog(message).filter(term -> !isStale(child, term)).isPresent()) {
+        awaitingHandover.remove(group);
+        start(group, child.replicaSet());
+      }
+    }
+    raft.receive(from, group, message);
+  }
+
+  /**
+   * A child's terms follow all those in which its ancestors had its arc. If they do not, a late
+   * rollback has taken back the split, and the ancestor is about to hand over a later state.
+   */
+  private boolean isStale(Vnode child, Term ofChild) {
     return context.router().ring().possibleAncestorsOf(child).stream()
-        .map(Vnode::id)
+        .flatMap(ancestor -> Stream.ofNullable(replicas.get(ancestor.id())))
         .anyMatch(
-            id ->
-                awaitingHandover.contains(id)
-                    || (replicas.containsKey(id)
-                        && requireNonNull(replicas.get(id)).state.lastHash() >= child.start()));
+            ancestor ->
+                ancestor.state.lastHash() >= child.start()
+                    && raft.hadLeaderAfter(ancestor.vnode, ofChild, VnodeHost::isSplit));
+  }
+
+  private static boolean isSplit(Bytes command) {
+    return Codec.of(VnodeCommand.class).decode(command) instanceof VnodeCommand.Split;
   }
 
   /**

@@ -290,6 +290,10 @@ public final class MicroRaftNode {
     return raft.state().commitIndex();
   }
 
+  public Term lastAppliedTerm() {
+    return new Term(termAt(commitIndex()));
+  }
+
   public boolean isAllCommitted() {
     return commitIndex() == lastEntry().getIndex();
   }

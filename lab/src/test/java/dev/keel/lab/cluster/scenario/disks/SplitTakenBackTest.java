@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A late rollback takes a split out of the map or out of its parent's log, but not out of both. The
@@ -30,8 +32,9 @@ class SplitTakenBackTest {
   private final List<SimBroker> ofRoot =
       brokersOf(cluster.brokers().getFirst().savedMap().root().disks());
 
-  @Test
-  void aSplitThatOnlyTheMapHasIsMadeAgainFromTheLaterState() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSplitThatOnlyTheMapHasIsMadeAgainFromTheLaterState(boolean allRestart) {
     Vnode parent = vnodeSharingWithRoot(1);
     SimBroker restored = without(brokersOf(parent.replicas()), ofRoot).getFirst();
     List<SimBroker> witnesses =
@@ -44,6 +47,9 @@ class SplitTakenBackTest {
     takeBackASplit(parent, restored, witnesses);
     cluster.createTopic(topic);
     cluster.publish(topic, "a1");
+    if (allRestart) {
+      without(cluster.brokers(), witnesses).forEach(SimBroker::restart);
+    }
     bringBack(witnesses);
 
     assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a1");
