@@ -149,7 +149,8 @@ public final class ReplicaRequestHandler {
   public void storeSettings(StoreSettings request, Callback<Done> done) {
     SegmentDescriptor stored = SegmentDescriptor.decode(store.descriptor(request.id()));
     if (stored != null) {
-      context.describe(stored.withSettings(request.settings(), request.settingsVersion()));
+      context.describe(
+          stored.withSettings(request.settings(), request.settingsVersion(), request.term()));
     }
     flushThen(done);
   }

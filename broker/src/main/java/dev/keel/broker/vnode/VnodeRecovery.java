@@ -99,7 +99,7 @@ final class VnodeRecovery implements Leadership<TopicCommand, Done> {
             context.retries(),
             context.events(),
             context.view());
-    new ArcRebuild(topics, state.lastHash(), () -> resigned)
+    new ArcRebuild(topics, state.lastHash(), state.lastTerm(), () -> resigned)
         .run(
             ended.delegateFailure(
                 rebuilt -> leadership.propose(new VnodeCommand.EndRecovery(), ended)));

@@ -46,7 +46,8 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
         int version,
         @Nullable SplitHandover handover,
         int handoverChunks,
-        @Nullable Vnode successor)
+        @Nullable Vnode successor,
+        Term lastTerm)
         implements Item {}
 
     /** Stands for the next of the pages of sealed segments, which are chunks of their own. */
@@ -78,6 +79,9 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
   /** The vnode to which a split gave the hashes just beyond the arc, as it was then. */
   private @Nullable Vnode successor;
 
+  /** The term of the latest command, but for those of a recovery that is under way. */
+  private Term lastTerm = Term.NONE;
+
   private int arcVersion;
   private boolean recovering;
   private @Nullable SplitHandover handover;
@@ -95,6 +99,10 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
 
   @Nullable Vnode successor() {
     return successor;
+  }
+
+  Term lastTerm() {
+    return lastTerm;
   }
 
   boolean isRecovering() {
@@ -119,6 +127,9 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
 
   @Override
   public Result<Done> apply(VnodeCommand command, Term term) {
+    if (!recovering && !(command instanceof VnodeCommand.BeginRecovery)) {
+      lastTerm = term;
+    }
     return switch (command) {
       case VnodeCommand.ForTopics(var change, int version) ->
           version == arcVersion ? topics.apply(change) : OLD_ARC;
@@ -151,6 +162,7 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
       upper.groups = groups.select(group -> moves.test(group.value()));
       upper.lastHash = lastHash;
       upper.successor = successor;
+      upper.lastTerm = lastTerm;
       successor = child.completed();
       topics = topics.select(topic -> !moves.test(topic.value()), true);
       groups = groups.select(group -> !moves.test(group.value()));
@@ -190,7 +202,8 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
             arcVersion,
             handover == null ? null : handover.withSnapshot(List.of()),
             pages.size(),
-            successor));
+            successor,
+            lastTerm));
     if (recovering) {
       items.add(new Item.Recovering());
     }
@@ -231,7 +244,14 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
         case Item.NextPage next -> topics.restore(new TopicSnapshotItem.SealedPage(pages.next()));
         case Item.Recovering mark -> recovering = true;
         case Item.OfGroups(var item) -> groups.restore(item);
-        case Item.OfArc(long end, int version, SplitHandover pending, int chunks, Vnode next) -> {
+        case Item.OfArc(
+                long end,
+                int version,
+                SplitHandover pending,
+                int chunks,
+                Vnode next,
+                Term term) -> {
+          lastTerm = term;
           successor = next;
           setArc(
               end,

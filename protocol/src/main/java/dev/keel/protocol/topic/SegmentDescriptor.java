@@ -2,6 +2,7 @@ package dev.keel.protocol.topic;
 
 import dev.keel.common.Bytes;
 import dev.keel.common.TopicSettings;
+import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.segment.Predecessor;
 import dev.keel.protocol.segment.Segment;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     the predecessors for any
  * @param possibleGaps those between its predecessors and it
  * @param sealedEnd 0 until the copy is completed
+ * @param term that of the leader which gave it its settings
  */
 public record SegmentDescriptor(
     TopicName topic,
@@ -30,7 +32,8 @@ public record SegmentDescriptor(
     List<Predecessor> predecessors,
     boolean hasNames,
     List<PossibleGap> possibleGaps,
-    long sealedEnd) {
+    long sealedEnd,
+    Term term) {
   private static final Codec<SegmentDescriptor> CODEC = Codec.of(SegmentDescriptor.class);
 
   /** Of a segment that is being opened, and follows no possible gap. */
@@ -51,7 +54,8 @@ public record SegmentDescriptor(
         predecessors,
         hasNames,
         List.of(),
-        0);
+        0,
+        Term.NONE);
   }
 
   /** Null if nothing was stored. */
@@ -69,10 +73,11 @@ public record SegmentDescriptor(
         predecessors,
         hasNames,
         possibleGaps,
-        end);
+        end,
+        term);
   }
 
-  public SegmentDescriptor withSettings(TopicSettings changed, long version) {
+  public SegmentDescriptor withSettings(TopicSettings changed, long version, Term asOf) {
     return new SegmentDescriptor(
         topic,
         changed,
@@ -82,7 +87,8 @@ public record SegmentDescriptor(
         predecessors,
         hasNames,
         possibleGaps,
-        sealedEnd);
+        sealedEnd,
+        asOf);
   }
 
   public Bytes encode() {

@@ -7,6 +7,7 @@ import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.BootHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
+import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.keys.StepFunction;
@@ -275,7 +276,7 @@ public sealed interface DataRequest<R> extends Request<R> {
 
   /** Has a replica flush new settings in its descriptor of a sealed segment, if it has one. */
   @Tag(146)
-  record StoreSettings(SegmentId id, TopicSettings settings, long settingsVersion)
+  record StoreSettings(SegmentId id, TopicSettings settings, long settingsVersion, Term term)
       implements DataRequest<Done>, BetweenBrokers {}
 
   /** A step of a vnode's recovery. A broker answers only once its map has the order. */

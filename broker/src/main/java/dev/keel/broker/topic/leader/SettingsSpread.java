@@ -45,7 +45,9 @@ final class SettingsSpread {
     List<Consumer<Callback<Done>>> calls = new ArrayList<>();
     topic.ranges().forEach(range -> calls.add(done -> opener.describe(topic, range, done)));
     for (SealedSegment segment : topic.sealedSegments().newest(SEALED_SEGMENTS)) {
-      var request = new StoreSettings(segment.id(), topic.settings(), topic.settingsVersion());
+      var request =
+          new StoreSettings(
+              segment.id(), topic.settings(), topic.settingsVersion(), context.leadership().term());
       segment.replicas().stream()
           .filter(context::isUsable)
           .forEach(disk -> calls.add(done -> context.replicas().call(disk, request, done)));

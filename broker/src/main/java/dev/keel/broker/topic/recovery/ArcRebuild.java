@@ -8,6 +8,7 @@ import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.segment.SegmentId;
@@ -38,9 +39,10 @@ public final class ArcRebuild {
   private final SegmentPlacer placer;
   private final NavigableMap<TopicName, Set<TopicId>> remaining = new TreeMap<>();
 
-  public ArcRebuild(TopicContext context, long lastHash, BooleanSupplier resigned) {
+  /** {@code lastTerm} is that of the survivor's last command. */
+  public ArcRebuild(TopicContext context, long lastHash, Term lastTerm, BooleanSupplier resigned) {
     this.context = context;
-    this.sweep = new ClusterSweep(context, lastHash, resigned);
+    this.sweep = new ClusterSweep(context, lastHash, lastTerm, resigned);
     this.placer = new SegmentPlacer(context);
   }
 

@@ -6,6 +6,7 @@ import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Gather;
@@ -34,16 +35,18 @@ final class ClusterSweep {
   private final TopicContext context;
   private final long firstHash;
   private final long lastHash;
+  private final Term lastTerm;
   private final BooleanSupplier resigned;
   private final List<DiskId> serving;
   private final List<DiskId> absent;
 
-  ClusterSweep(TopicContext context, long lastHash, BooleanSupplier resigned) {
+  ClusterSweep(TopicContext context, long lastHash, Term lastTerm, BooleanSupplier resigned) {
     ClusterMap map = context.map();
     Vnode vnode = map.ring().find(context.vnode()).orElseThrow();
     this.context = context;
     this.firstHash = vnode.start();
     this.lastHash = lastHash;
+    this.lastTerm = lastTerm;
     this.resigned = resigned;
     this.serving = map.serving().stream().map(Broker::disk).toList();
     this.absent =
@@ -69,7 +72,12 @@ final class ClusterSweep {
 
   /** Afterwards no serving broker takes a record for any of the topic's old segments. */
   void fence(TopicId topic, Callback<TopicCopies> done) {
-    var copies = new TopicCopies(topic, Set.copyOf(serving), absent);
+    var copies =
+        new TopicCopies(
+            topic,
+            Set.copyOf(serving),
+            absent,
+            SurvivorHistory.of(context.topics(), topic, lastTerm));
     Gather.<DiskId, Done>all(
         serving,
         (broker, fenced) -> fence(broker, new SegmentId(topic, 0), copies, fenced),

@@ -30,6 +30,7 @@ final class TopicCopies {
   private final TopicId topic;
   private final Set<DiskId> asked;
   private final List<DiskId> absent;
+  private final SurvivorHistory survivor;
   private final NavigableMap<Long, SegmentCopies> segments = new TreeMap<>();
   private final Set<Long> deleted = new HashSet<>();
   private final Map<KeyRange, SegmentCopies> lastByKeys = new LinkedHashMap<>();
@@ -43,10 +44,11 @@ final class TopicCopies {
   private long lowestKept;
 
   /** The {@code absent} disks are lost, but may yet return with copies. */
-  TopicCopies(TopicId topic, Set<DiskId> asked, List<DiskId> absent) {
+  TopicCopies(TopicId topic, Set<DiskId> asked, List<DiskId> absent, SurvivorHistory survivor) {
     this.topic = topic;
     this.asked = asked;
     this.absent = absent;
+    this.survivor = survivor;
   }
 
   void add(DiskId holder, FenceTopic.Copies page) {
@@ -60,19 +62,25 @@ final class TopicCopies {
   private void add(DiskId holder, FenceTopic.Copy copy) {
     SegmentDescriptor descriptor = copy.descriptor();
     Segment segment = descriptor.segment();
+    if (copy.held() > 0) {
+      holders.add(holder);
+    }
+    if (survivor.excludes(descriptor)) {
+      // It stays an orphaned tail, whose positions readers have seen.
+      highestPosition = Math.max(highestPosition, Math.max(segment.start(), copy.held()));
+      return;
+    }
     SegmentCopies found =
         segments.computeIfAbsent(segment.id().number(), unused -> new SegmentCopies(descriptor));
     found.add(holder, copy);
     lastByKeys.merge(segment.keys(), found, (a, b) -> a.number() > b.number() ? a : b);
-    if (copy.held() > 0) {
-      holders.add(holder);
-    }
     if (!descriptor.hasNames()) {
       descriptor.predecessors().forEach(before -> sealedWithoutNames.add(before.number()));
     }
     possibleGaps.addAll(descriptor.possibleGaps());
-    if (withLatestSettings == null
-        || descriptor.settingsVersion() > withLatestSettings.settingsVersion()) {
+    if (!survivor.isLaterThan(descriptor)
+        && (withLatestSettings == null
+            || descriptor.settingsVersion() > withLatestSettings.settingsVersion())) {
       withLatestSettings = descriptor;
     }
     layoutVersion = Math.max(layoutVersion, descriptor.layoutVersion());

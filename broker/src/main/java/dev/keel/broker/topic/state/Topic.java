@@ -8,6 +8,7 @@ import dev.keel.common.Done;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.keys.KeyRange;
@@ -219,7 +220,7 @@ public final class Topic {
     return ranges.values().stream().filter(range -> range.id().equals(segment)).findFirst();
   }
 
-  public SegmentDescriptor descriptorOf(ActiveRange range) {
+  public SegmentDescriptor descriptorOf(ActiveRange range, Term term) {
     return new SegmentDescriptor(
         name,
         settings,
@@ -229,7 +230,8 @@ public final class Topic {
         range.predecessors(),
         producers().hasNames(),
         gaps.possibleBefore(range),
-        0);
+        0,
+        term);
   }
 
   public boolean hasOfflineRange(ClusterMap map) {

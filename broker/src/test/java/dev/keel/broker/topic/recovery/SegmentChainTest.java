@@ -48,7 +48,8 @@ class SegmentChainTest {
       new Placement(DISKS.getFirst(), new Boot(1), DISKS.subList(1, 3));
 
   private final TopicStateMachine topics = new TopicStateMachine(MetadataSettings.DEFAULT);
-  private final TopicCopies copies = new TopicCopies(ID, Set.copyOf(DISKS), List.of());
+  private final TopicCopies copies =
+      new TopicCopies(ID, Set.copyOf(DISKS), List.of(), SurvivorHistory.NONE);
 
   SegmentChainTest() {
     apply(new TopicCommand.Create(NAME, ID, TopicSettings.DEFAULT, List.of(PLACEMENT), 0));
