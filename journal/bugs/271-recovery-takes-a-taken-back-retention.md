@@ -6,9 +6,9 @@
 
 **Cause:** the witness's descriptors kept the first history's settings, whose version was the higher. A recovery took them for a change that the survivor had missed.
 
-**Fix:** a descriptor has the term of the leader that wrote it, and a vnode remembers the term of its last command. The survivor has all that was committed in earlier terms, so it ignores the settings of such descriptors (`SurvivorHistory`).
+**Fix:** a descriptor has the term in which its topic last changed its settings or opened a segment, and a vnode remembers the term of its last command. The survivor has all that was committed in earlier terms, so it ignores the settings of such descriptors (`SurvivorHistory`).
 
-**Left:** by reading, a recovery whose survivor lacks the topic, or that has no survivor, cannot tell the histories apart.
+A recovery whose survivor lacks the topic, or that has no survivor, is [273](273-two-histories-and-no-survivor.md).
 
 **Test:** `RecoveryAfterALateRollbackTest.aRetentionThatWasTakenBackStaysSo`.
 

@@ -130,6 +130,7 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
     if (!recovering && !(command instanceof VnodeCommand.BeginRecovery)) {
       lastTerm = term;
     }
+    topics.enter(term);
     return switch (command) {
       case VnodeCommand.ForTopics(var change, int version) ->
           version == arcVersion ? topics.apply(change) : OLD_ARC;

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     the predecessors for any
  * @param possibleGaps those between its predecessors and it
  * @param sealedEnd 0 until the copy is completed
- * @param term that of the leader which gave it its settings
+ * @param term one in which the topic had these settings
+ * @param openedIn the term of the entry that opened the segment
  */
 public record SegmentDescriptor(
     TopicName topic,
@@ -33,7 +34,8 @@ public record SegmentDescriptor(
     boolean hasNames,
     List<PossibleGap> possibleGaps,
     long sealedEnd,
-    Term term) {
+    Term term,
+    Term openedIn) {
   private static final Codec<SegmentDescriptor> CODEC = Codec.of(SegmentDescriptor.class);
 
   /** Of a segment that is being opened, and follows no possible gap. */
@@ -55,6 +57,7 @@ public record SegmentDescriptor(
         hasNames,
         List.of(),
         0,
+        Term.NONE,
         Term.NONE);
   }
 
@@ -74,7 +77,8 @@ public record SegmentDescriptor(
         hasNames,
         possibleGaps,
         end,
-        term);
+        term,
+        openedIn);
   }
 
   public SegmentDescriptor withSettings(TopicSettings changed, long version, Term asOf) {
@@ -88,7 +92,8 @@ public record SegmentDescriptor(
         hasNames,
         possibleGaps,
         sealedEnd,
-        asOf);
+        asOf,
+        openedIn);
   }
 
   public Bytes encode() {

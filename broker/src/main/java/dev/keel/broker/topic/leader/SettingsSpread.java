@@ -46,8 +46,7 @@ final class SettingsSpread {
     topic.ranges().forEach(range -> calls.add(done -> opener.describe(topic, range, done)));
     for (SealedSegment segment : topic.sealedSegments().newest(SEALED_SEGMENTS)) {
       var request =
-          new StoreSettings(
-              segment.id(), topic.settings(), topic.settingsVersion(), context.leadership().term());
+          new StoreSettings(segment.id(), topic.settings(), topic.settingsVersion(), topic.term());
       segment.replicas().stream()
           .filter(context::isUsable)
           .forEach(disk -> calls.add(done -> context.replicas().call(disk, request, done)));

@@ -99,7 +99,7 @@ public final class SegmentOpener {
 
   /** Has each replica that is up store the segment's descriptor, even if it has no record yet. */
   public void describe(Topic topic, ActiveRange range, Callback<Done> done) {
-    var describe = new DataRequest.Describe(topic.descriptorOf(range, context.leadership().term()));
+    var describe = new DataRequest.Describe(topic.descriptorOf(range));
     Gather.<DiskId, Done>each(
         range.placement().replicas().stream().filter(context::isUsable).toList(),
         (replica, stored) -> context.replicas().call(replica, describe, stored),
@@ -112,8 +112,7 @@ public final class SegmentOpener {
       done.refuse(ErrorCode.MOVED, "The segment is being sealed.");
       return;
     }
-    Open request =
-        new Open(topic.descriptorOf(range, context.leadership().term()), range.notBeforeMillis());
+    Open request = new Open(topic.descriptorOf(range), range.notBeforeMillis());
     context
         .replicas()
         .call(

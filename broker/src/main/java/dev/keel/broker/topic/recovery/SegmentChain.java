@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>where a later one says that it does. If no copy reaches so far, the rest is a gap;
- *   <li>at its start, if a later one passes over it;
+ *   <li>at its start, if a later one passes over it ({@link Lineage});
  *   <li>as far as it cannot be a failed writer's tail, if its successor has no copy left. A tail's
  *       records may have been sent again, and readers have passed them;
  *   <li>at its longest copy, if nothing follows it. That has every acknowledged record that
@@ -53,8 +53,7 @@ final class SegmentChain {
   private final TopicCopies copies;
   private final Map<Long, SealedSegment> known = new HashMap<>();
 
-  /** What a later segment says of each. */
-  private final Map<Long, Predecessor> named = new HashMap<>();
+  private final Lineage lineage;
 
   /** The keys of every segment that anything mentions, by number. */
   private final NavigableMap<Long, KeyRange> keys = new TreeMap<>();
@@ -77,12 +76,14 @@ final class SegmentChain {
   SegmentChain(Topic topic, TopicCopies copies) {
     this.topic = topic;
     this.copies = copies;
+    this.lineage = new Lineage(copies);
     topic
         .ranges()
         .forEach(
             range -> range.predecessors().forEach(before -> last.put(before.number(), before)));
     List<SegmentPage> pages = topic.sealedSegments().pages().toList();
     pages.forEach(page -> addPass(page::segments, this::noteKnown));
+    addPass(copies::latestFirst, lineage::visit);
     addPass(copies.segments()::values, this::noteFound);
     addPass(keys::descendingKeySet, this::noteIfFollowed);
     addPass(keys::keySet, this::chain);
@@ -140,8 +141,9 @@ final class SegmentChain {
     Segment segment = found.segment();
     keys.put(segment.id().number(), segment.keys());
     for (Predecessor before : found.descriptor().predecessors()) {
-      named.put(before.number(), before);
-      keys.put(before.number(), before.keys());
+      if (lineage.wordOn(before.number()) != null) {
+        keys.put(before.number(), before.keys());
+      }
     }
   }
 
@@ -170,7 +172,7 @@ final class SegmentChain {
   private List<Finding> examine(long number, boolean followed) {
     SegmentCopies found = copies.segments().get(number);
     SealedSegment sealed = known.get(number);
-    Predecessor word = named.get(number);
+    Predecessor word = lineage.wordOn(number);
     boolean settled = followed || topic.gaps().of(idOf(number)) != null;
     Predecessor extent = word != null ? word : sealed != null ? extentOf(sealed) : null;
     if (sealed == null
@@ -225,7 +227,10 @@ final class SegmentChain {
 
   private long endOfUnnamed(SegmentCopies found, @Nullable SealedSegment sealed) {
     Segment segment = found.segment();
-    SegmentCopies next = copies.firstAfter(segment);
+    if (sealed == null && lineage.isBypassed(found.number())) {
+      return segment.start();
+    }
+    SegmentCopies next = copies.firstAfter(found);
     long onTwo = sealed == null ? found.endOn(2) : Math.max(found.endOn(2), sealed.end());
     if (next == null) {
       return sealed == null ? found.endOn(1) : onTwo;

@@ -10,6 +10,7 @@ import dev.keel.protocol.topic.PossibleGap;
 import dev.keel.protocol.topic.SegmentDescriptor;
 import dev.keel.protocol.wire.DataRequest.FenceTopic;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -19,6 +20,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +29,17 @@ import org.jspecify.annotations.Nullable;
  * a long history would stall the loop.
  */
 final class TopicCopies {
+  private static final Comparator<SegmentDescriptor> BY_SETTINGS =
+      Comparator.comparingLong((SegmentDescriptor each) -> each.term().value())
+          .thenComparingLong(SegmentDescriptor::settingsVersion);
+
   private final TopicId topic;
   private final Set<DiskId> asked;
   private final List<DiskId> absent;
   private final SurvivorHistory survivor;
   private final NavigableMap<Long, SegmentCopies> segments = new TreeMap<>();
+  private final Set<SegmentCopies> latestFirst =
+      new TreeSet<>(SegmentCopies.EARLIEST_FIRST.reversed());
   private final Set<Long> deleted = new HashSet<>();
   private final Map<KeyRange, SegmentCopies> lastByKeys = new LinkedHashMap<>();
   private final Set<DiskId> holders = new LinkedHashSet<>();
@@ -73,6 +81,7 @@ final class TopicCopies {
     SegmentCopies found =
         segments.computeIfAbsent(segment.id().number(), unused -> new SegmentCopies(descriptor));
     found.add(holder, copy);
+    latestFirst.add(found);
     lastByKeys.merge(segment.keys(), found, (a, b) -> a.number() > b.number() ? a : b);
     if (!descriptor.hasNames()) {
       descriptor.predecessors().forEach(before -> sealedWithoutNames.add(before.number()));
@@ -80,7 +89,7 @@ final class TopicCopies {
     possibleGaps.addAll(descriptor.possibleGaps());
     if (!survivor.isLaterThan(descriptor)
         && (withLatestSettings == null
-            || descriptor.settingsVersion() > withLatestSettings.settingsVersion())) {
+            || BY_SETTINGS.compare(descriptor, withLatestSettings) > 0)) {
       withLatestSettings = descriptor;
     }
     layoutVersion = Math.max(layoutVersion, descriptor.layoutVersion());
@@ -95,6 +104,10 @@ final class TopicCopies {
   /** By number. */
   NavigableMap<Long, SegmentCopies> segments() {
     return segments;
+  }
+
+  Collection<SegmentCopies> latestFirst() {
+    return latestFirst;
   }
 
   boolean wasAsked(DiskId disk) {
@@ -124,13 +137,14 @@ final class TopicCopies {
   }
 
   /** The next segment that shares any key with this one. */
-  @Nullable SegmentCopies firstAfter(Segment segment) {
+  @Nullable SegmentCopies firstAfter(SegmentCopies found) {
+    Segment segment = found.segment();
     long number = segment.id().number();
     Predicate<SegmentCopies> follows =
         later -> later.number() > number && later.segment().keys().overlaps(segment.keys());
     if (lastOfEachRange().stream().anyMatch(follows)) {
       for (SegmentCopies later : segments.tailMap(number, false).values()) {
-        if (follows.test(later)) {
+        if (follows.test(later) && later.isLaterThan(found)) {
           return later;
         }
       }

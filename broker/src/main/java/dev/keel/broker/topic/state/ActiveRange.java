@@ -2,6 +2,7 @@ package dev.keel.broker.topic.state;
 
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Placement;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param sealing set once a leader has begun the seal; every later leader must finish it
  * @param reviving set once an operator has allowed the seal to end without a majority
  * @param predecessors for the {@link SegmentDescriptor}
+ * @param openedIn likewise
  */
 public record ActiveRange(
     Segment segment,
@@ -32,7 +34,8 @@ public record ActiveRange(
     List<DiskId> formerFollowers,
     @Nullable SealPlan sealing,
     boolean reviving,
-    List<Predecessor> predecessors)
+    List<Predecessor> predecessors,
+    Term openedIn)
     implements ReplicatedSegment {
   /** A broker that is down gets no new segment, so a key has about one for each such broker. */
   private static final int MAX_INCOMPLETE = 64;
@@ -87,12 +90,26 @@ public record ActiveRange(
 
   ActiveRange sealedBy(SealPlan plan) {
     return new ActiveRange(
-        segment, layoutVersion, notBeforeMillis, formerFollowers, plan, reviving, predecessors);
+        segment,
+        layoutVersion,
+        notBeforeMillis,
+        formerFollowers,
+        plan,
+        reviving,
+        predecessors,
+        openedIn);
   }
 
   ActiveRange revived() {
     return new ActiveRange(
-        segment, layoutVersion, notBeforeMillis, formerFollowers, sealing, true, predecessors);
+        segment,
+        layoutVersion,
+        notBeforeMillis,
+        formerFollowers,
+        sealing,
+        true,
+        predecessors,
+        openedIn);
   }
 
   ActiveRange replacing(DiskId out, DiskId in) {
@@ -103,6 +120,7 @@ public record ActiveRange(
         Stream.concat(formerFollowers.stream(), Stream.of(out)).toList(),
         null,
         false,
-        predecessors);
+        predecessors,
+        openedIn);
   }
 }

@@ -56,7 +56,7 @@ final class RecoveryApplier {
 
   /** The survivor's last entries may never have been committed, so they must delete no copy. */
   private void declare(Topic topic, TopicSettings settings) {
-    topic.alter(settings);
+    topic.alter(settings, topics.term());
     ReplicaTaskQueues tasks = topics.replicaTasks();
     for (DiskId replica : tasks.replicasWithTasks()) {
       tasks.tasksOf(replica, ReplicaTaskQueues.Kind.DELETE).keySet().stream()
@@ -128,7 +128,7 @@ final class RecoveryApplier {
   }
 
   private void reopen(Topic topic, RecoveryStep.Reopen reopen) {
-    topic.reopen(reopen, topics.nextLayoutVersion(), topics.counterFloor());
+    topic.reopen(reopen, topics.nextLayoutVersion(), topics.counterFloor(), topics.term());
     topic.producers().doubtNames();
     topic.producers().doubtNotes();
     topic.producers().doubtAcknowledged();

@@ -64,6 +64,7 @@ public final class Topic {
   private final List<SharedFloor> sharedFloors;
   private TopicSettings settings;
   private long settingsVersion;
+  private Term term;
   private long layoutVersion;
   private long nextNumber;
   private Floor floor;
@@ -83,6 +84,7 @@ public final class Topic {
     this.boundaries = new TreeSet<>(topicHeader.boundaries());
     this.sharedFloors = new ArrayList<>(topicHeader.sharedFloors());
     this.splits = topicHeader.splits();
+    this.term = topicHeader.term();
   }
 
   public TopicName name() {
@@ -108,6 +110,11 @@ public final class Topic {
 
   public long settingsVersion() {
     return settingsVersion;
+  }
+
+  /** That of the last entry which changed its settings or opened a segment. */
+  public Term term() {
+    return term;
   }
 
   /** For each slice between two {@link #boundaries}, a position after its last deleted record. */
@@ -220,7 +227,7 @@ public final class Topic {
     return ranges.values().stream().filter(range -> range.id().equals(segment)).findFirst();
   }
 
-  public SegmentDescriptor descriptorOf(ActiveRange range, Term term) {
+  public SegmentDescriptor descriptorOf(ActiveRange range) {
     return new SegmentDescriptor(
         name,
         settings,
@@ -231,7 +238,8 @@ public final class Topic {
         producers().hasNames(),
         gaps.possibleBefore(range),
         0,
-        term);
+        term,
+        range.openedIn());
   }
 
   public boolean hasOfflineRange(ClusterMap map) {
@@ -329,7 +337,8 @@ public final class Topic {
     return GroupSkips.bytesOf(group, floor());
   }
 
-  void alter(TopicSettings changed) {
+  void alter(TopicSettings changed, Term now) {
+    term = now;
     settings = changed;
     settingsVersion++;
   }
@@ -344,7 +353,9 @@ public final class Topic {
       List<Placement> placements,
       long start,
       long notBeforeMillis,
-      Collection<Predecessor> predecessors) {
+      Collection<Predecessor> predecessors,
+      Term now) {
+    term = now;
     Map<Long, ActiveRange> ending = ranges.subMap(plan.keys().from(), plan.keys().to());
     boolean isRoll = ending.size() == plan.successors().size();
     long version = isRoll ? rangeAt(plan.keys().from()).layoutVersion() : layoutVersion;
@@ -366,7 +377,7 @@ public final class Topic {
           new Segment(new SegmentId(id, nextNumber++), keys, start, placements.get(i));
       List<Predecessor> own =
           predecessors.stream().filter(before -> before.keys().overlaps(keys)).toList();
-      put(new ActiveRange(segment, version, notBeforeMillis, List.of(), null, false, own));
+      put(new ActiveRange(segment, version, notBeforeMillis, List.of(), null, false, own, now));
     }
   }
 
@@ -376,7 +387,7 @@ public final class Topic {
   }
 
   /** Ends a recovery. No number or version below {@code counterFloor} is used again. */
-  void reopen(RecoveryStep.Reopen step, long version, long counterFloor) {
+  void reopen(RecoveryStep.Reopen step, long version, long counterFloor, Term now) {
     nextNumber = Math.max(nextNumber, counterFloor);
     settingsVersion = Math.max(settingsVersion, counterFloor);
     layoutVersion = version;
@@ -393,7 +404,8 @@ public final class Topic {
         step.placements(),
         step.start(),
         step.notBeforeMillis(),
-        step.predecessors());
+        step.predecessors(),
+        now);
   }
 
   long layoutVersion() {
@@ -463,7 +475,8 @@ public final class Topic {
             floor(),
             List.copyOf(boundaries),
             splits,
-            List.copyOf(sharedFloors)));
+            List.copyOf(sharedFloors),
+            term));
     ranges.values().forEach(range -> out.accept(new TopicSnapshotItem.Active(range)));
     out.accept(new TopicSnapshotItem.Producers(producers.save()));
     if (owner != null) {

@@ -5,6 +5,7 @@ import dev.keel.common.Bytes;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.TopicId;
@@ -37,7 +38,8 @@ public sealed interface TopicSnapshotItem {
       StepFunction floor,
       List<Long> boundaries,
       long splits,
-      List<SharedFloor> sharedFloors)
+      List<SharedFloor> sharedFloors,
+      Term term)
       implements TopicSnapshotItem {}
 
   @Tag(3)

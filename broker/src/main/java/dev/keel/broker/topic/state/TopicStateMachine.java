@@ -9,6 +9,7 @@ import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Failure;
@@ -62,6 +63,7 @@ public final class TopicStateMachine {
   private final VnodeProducers producers = new VnodeProducers(this);
   private final RecoveryApplier recovery = new RecoveryApplier(this, editor);
   private long revision;
+  private Term term = Term.NONE;
 
   /**
    * Shared by the topics, so that a recreated topic has a higher version than the deleted one had.
@@ -130,6 +132,15 @@ public final class TopicStateMachine {
     counterFloor = floor;
     layoutVersion = Math.max(layoutVersion, floor);
     deleted = deleted.afterRecovery(floor);
+  }
+
+  /** Must precede each command, since a snapshot does not keep it. */
+  public void enter(Term ofCommand) {
+    term = ofCommand;
+  }
+
+  Term term() {
+    return term;
   }
 
   long nextLayoutVersion() {
@@ -266,7 +277,8 @@ public final class TopicStateMachine {
         create.placements(),
         0,
         0,
-        List.of());
+        List.of(),
+        term);
     return APPLIED;
   }
 
@@ -284,7 +296,8 @@ public final class TopicStateMachine {
                 StepFunction.ZERO,
                 List.of(),
                 0,
-                List.of()),
+                List.of(),
+                term),
             packing);
     add(topic);
     producers.created(topic);
@@ -300,13 +313,13 @@ public final class TopicStateMachine {
     replicaTasks.deleteTopic(topic.id(), topic.disks());
   }
 
-  private static Result<Done> alter(Topic topic, TopicCommand.Alter alter) {
+  private Result<Done> alter(Topic topic, TopicCommand.Alter alter) {
     if (topic.settingsVersion() != alter.settingsVersion()) {
       return Result.refused(
           ErrorCode.CONFLICT,
           "Others are changing the topic's settings: look at them, and try again.");
     }
-    topic.alter(alter.settings());
+    topic.alter(alter.settings(), term);
     return APPLIED;
   }
 
@@ -390,7 +403,7 @@ public final class TopicStateMachine {
       topic.noteLayoutChange(++layoutVersion, plan.successors().size() > ending.size());
     }
     topic.skipNumbersBelow(finish.lowestNumber());
-    topic.open(plan, finish.placements(), start, notBeforeMillis, predecessors);
+    topic.open(plan, finish.placements(), start, notBeforeMillis, predecessors, term);
     producers.sealed(topic);
     return APPLIED;
   }

@@ -16,6 +16,7 @@ import dev.keel.broker.topic.state.TopicStateMachine;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Result;
@@ -50,6 +51,8 @@ class SegmentChainTest {
   private final TopicStateMachine topics = new TopicStateMachine(MetadataSettings.DEFAULT);
   private final TopicCopies copies =
       new TopicCopies(ID, Set.copyOf(DISKS), List.of(), SurvivorHistory.NONE);
+
+  private Term term = Term.NONE;
 
   SegmentChainTest() {
     apply(new TopicCommand.Create(NAME, ID, TopicSettings.DEFAULT, List.of(PLACEMENT), 0));
@@ -144,6 +147,35 @@ class SegmentChainTest {
     assertThat(topic().locations(StepFunction.ZERO)).isInstanceOf(Result.Failed.class);
   }
 
+  @ParameterizedTest(name = "from number {0}")
+  @ValueSource(longs = {10, 90})
+  void segmentsThatARollbackTookBackAreTails(long first) {
+    found(1, 0, null, 10, 6, 6);
+    found(first, 10, before(1, 0, 10), 12);
+    found(first + 1, 12, before(first, 10, 12), 14);
+    term = new Term(200);
+    found(50, 1000, before(1, 0, 6), 1003, 1003);
+
+    assertRebuiltAs(tuple(1L, 6L), tuple(50L, 1003L));
+    assertThat(topics.tails().all())
+        .extracting(PossibleTail::from)
+        .containsExactlyInAnyOrder(6L, 10L, 12L);
+  }
+
+  @ParameterizedTest(name = "from number {0}")
+  @ValueSource(longs = {10, 90})
+  void soAreThoseOfASecondHistoryThatLostToTheFirst(long second) {
+    found(1, 0, null, 10, 10);
+    found(50, 10, before(1, 0, 10), 12, 12);
+    term = new Term(200);
+    found(second, 1000, before(1, 0, 6), 1003, 1003);
+    found(second + 1, 1003, before(second, 1000, 1003), 1004, 1004);
+    term = new Term(900);
+    found(100, 12, before(50, 10, 12), 15, 15);
+
+    assertRebuiltAs(tuple(1L, 10L), tuple(50L, 12L), tuple(100L, 15L));
+  }
+
   @Test
   void aLongHistoryIsChainedAFewSegmentsAtATime() {
     found(1, 0, null, 1, 1);
@@ -190,7 +222,17 @@ class SegmentChainTest {
     var segment = new Segment(new SegmentId(ID, number), KeyRange.ALL, start, PLACEMENT);
     var descriptor =
         new SegmentDescriptor(
-            NAME, TopicSettings.DEFAULT, 0, 1, segment, Stream.ofNullable(before).toList(), false);
+            NAME,
+            TopicSettings.DEFAULT,
+            0,
+            1,
+            segment,
+            Stream.ofNullable(before).toList(),
+            false,
+            List.of(),
+            0,
+            term,
+            term);
     for (int i = 0; i < ends.length; i++) {
       var copy = new FenceTopic.Copy(descriptor, summary(ends[i]), ends[i], false, List.of());
       copies.add(DISKS.get(i), new FenceTopic.Copies(List.of(copy), List.of(), 0, null));

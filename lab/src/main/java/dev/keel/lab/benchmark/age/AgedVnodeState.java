@@ -12,6 +12,7 @@ import dev.keel.common.Bytes;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.Placement;
@@ -77,10 +78,11 @@ record AgedVnodeState(AgePlan plan, List<DiskId> disks, long nowMillis) {
             StepFunction.ZERO,
             List.of(0L),
             0,
-            List.of()));
+            List.of(),
+            Term.NONE));
     items.add(
         new TopicSnapshotItem.Active(
-            new ActiveRange(active, 1, 0, List.of(), null, false, List.of())));
+            new ActiveRange(active, 1, 0, List.of(), null, false, List.of(), Term.NONE)));
     for (int from = 0; from < sealed; from += PACKING.segmentsPerPage()) {
       int end = Math.min(sealed, from + PACKING.segmentsPerPage());
       items.add(new TopicSnapshotItem.SealedPage(page(first, from, end)));

@@ -19,6 +19,8 @@ import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Long after a late rollback, a vnode loses all its replicas. Only copies tell of its history. */
 class TwoHistoriesAndNoSurvivorTest {
@@ -36,12 +38,18 @@ class TwoHistoriesAndNoSurvivorTest {
     roll();
   }
 
-  @Test
-  @ExpectedToFail(bug = 273, with = "[settings]")
-  void aRetentionThatWasTakenBackStaysSo() {
+  @ParameterizedTest(name = "with a later record: {0}")
+  @ValueSource(booleans = {true, false})
+  @ExpectedToFail(bug = 273, with = "[settings]", cases = 2)
+  void aRetentionThatWasTakenBackStaysSo(boolean laterRecord) {
     takeBack(
         () ->
-            cluster.await(cluster.admin().alterTopic(TOPIC, old -> old.withRetention(0, 100_000))));
+            cluster.await(cluster.admin().alterTopic(TOPIC, old -> old.withRetention(0, 100_000))),
+        () -> {
+          if (laterRecord) {
+            cluster.publish(TOPIC, "a2");
+          }
+        });
 
     recoverWithNoSurvivor();
 
@@ -49,7 +57,6 @@ class TwoHistoriesAndNoSurvivorTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 273, with = "[records]")
   void segmentsThatWereTakenBackStayOrphanedTails() {
     takeBack(
         () -> {
@@ -59,7 +66,8 @@ class TwoHistoriesAndNoSurvivorTest {
             roll();
             cluster.publish(TOPIC, "a-taken-back");
           }
-        });
+        },
+        () -> cluster.publish(TOPIC, "a2"));
 
     recoverWithNoSurvivor();
 
@@ -71,7 +79,7 @@ class TwoHistoriesAndNoSurvivorTest {
     cluster.awaitStatus(status -> status.orphanedTails().size() == 4);
   }
 
-  private void takeBack(Runnable firstHistory) {
+  private void takeBack(Runnable firstHistory, Runnable secondHistory) {
     bystander.machine().kill();
     cluster.runFor(WHILE);
     Drive.Copy backup = restored.machine().drive().copy();
@@ -81,7 +89,7 @@ class TwoHistoriesAndNoSurvivorTest {
     restored.start();
     bystander.start();
     cluster.runFor(WHILE);
-    cluster.publish(TOPIC, "a2");
+    secondHistory.run();
     witness.start();
     cluster.runFor(Duration.ofMinutes(1));
     cluster.awaitStatus(status -> status.underReplicated() == 0);
