@@ -265,11 +265,15 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [262](bugs/262-restore-over-the-live-files.md) | The guide let a backup be unpacked over the live files | fixed |
 | [263](bugs/263-tail-counted-as-kept.md) | After a vnode's recovery, retention by size counted a failed writer's tail as kept | fixed |
 | [264](bugs/264-sarama-after-an-outage.md) | After a long outage an idempotent Sarama producer never sent again | fixed |
+| [265](bugs/265-child-waits-for-its-parent.md) | A vnode with two live replicas has no leader while an earlier vnode has none | fixed |
 | [266](bugs/266-republisher-names-at-the-gateways.md) | HTTP and gRPC ignored the rule for a republisher's names | fixed |
 | [267](bugs/267-revocation-forgotten-by-a-kept-disk.md) | A revoked token worked again if the one broker that knew had not saved it | fixed |
 | [268](bugs/268-gateway-passes-on-its-own-refusal.md) | After a missed step of a token's replacement, gateways called valid tokens invalid | fixed |
 | [269](bugs/269-removed-broker-rejoins-after-a-restore.md) | After a restore that had first missed a broker, a removed broker joined again by itself | fixed |
 | [270](bugs/270-blocked-log-keeps-a-broker-running.md) | A broker that had to stop ran on while its standard error was blocked | fixed |
+| [271](bugs/271-recovery-takes-a-taken-back-retention.md) | A vnode's recovery brings back a retention that a late rollback had taken back | fixed |
+| [272](bugs/272-recovery-prefers-taken-back-segments.md) | A vnode's recovery drops the newest records for a segment that a late rollback had taken back | fixed |
+| [273](bugs/273-two-histories-and-no-survivor.md) | A vnode's recovery with no survivor prefers a history that a late rollback had taken back | **open** |
 
 ## Before the numbered list
 
