@@ -11,5 +11,4 @@
 **Test:** `RecutResendTest.itGoesOnBeyondNumbersThatItNeverSent`, and `butAGapThatWasFilledDoesNotCountTowardsTheNext`.
 
 **Cost:** sends fail for that minute. Four of four producers with one sender then went on.
-**With eight senders on one `SyncProducer`, six of six still stopped**: when that Sarama gives a batch up, it reports only the first record as failed, and the senders of the others hang, so that within the minute nothing more is sent.
-Only taking the gap at once would avoid that, which would fail the batches that any other producer has in flight at a change of leader.
+**With eight senders on one `SyncProducer`, six of six still stopped.** That is [279](279-sarama-hangs-at-a-failed-batch.md), which is open.

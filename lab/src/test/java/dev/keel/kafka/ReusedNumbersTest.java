@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.scenario.disks.Backup;
 import dev.keel.protocol.cluster.Address;
+import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A producer that numbers each attempt afresh and never begins a new epoch, as KafkaJS. */
 class ReusedNumbersTest extends IdempotentProducerScenario {
+  private static final Address FORMER_LEADER = new Address("broker-1", 9092);
+
   /** KafkaJS takes back the numbers of a request that has failed, and gives them to the next. */
   @ParameterizedTest
   @ValueSource(strings = {"x", "x y", "x y z"})
@@ -122,7 +125,7 @@ class ReusedNumbersTest extends IdempotentProducerScenario {
   @Test
   void lateRequestsOfABatchThatWasResentLongAgoAreNotStored() {
     cluster.createTopic(TOPIC);
-    answer(connect(new Address("broker-1", 9092)), 0, 0, "a");
+    answer(connect(FORMER_LEADER), 0, 0, "a");
     answer(connect(), 0, 1, "late");
     IntStream.range(2, 8).forEach(sequence -> answer(connect(), 0, sequence, "k" + sequence));
 
@@ -178,6 +181,56 @@ class ReusedNumbersTest extends IdempotentProducerScenario {
     assertThat(answers).contains(Errors.UNKNOWN_SERVER_ERROR).endsWith(Errors.NONE);
     assertThat(answer(connect(), 0, 1, "late")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
     assertThat(stored()).containsExactlyInAnyOrder("a", "c");
+  }
+
+  /** The first answer is lost, and another sender takes number 0 for a request that is not read. */
+  @Test
+  @ExpectedToFail(bug = 274, with = "the stored records")
+  void aResendUnderTheNextNumberIsStoredOnce() {
+    cluster.createTopic(TOPIC);
+    assertThat(answer(connect(FORMER_LEADER), 0, 0, "a")).isEqualTo(Errors.NONE);
+
+    answer(connect(), 0, 1, "a");
+
+    assertThat(stored()).as("the stored records").containsExactly("a");
+  }
+
+  /** These are the same requests as in the test above, so no broker can pass both. */
+  @Test
+  void anEqualBatchAfterAChangeOfLeaderIsStoredToo() {
+    cluster.createTopic(TOPIC);
+    assertThat(answer(connect(FORMER_LEADER), 0, 0, "a")).isEqualTo(Errors.NONE);
+
+    assertThat(answer(connect(), 0, 1, "a")).isEqualTo(Errors.NONE);
+
+    assertThat(stored()).containsExactly("a", "a");
+  }
+
+  /**
+   * A batch of ten times out after others have been stored, and ten is taken off the counter. That
+   * then points at the batch's start (the control), into it, or at a number whose note is gone.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 20})
+  @ExpectedToFail(
+      bug = 276,
+      with = "the later sends",
+      cases = {2, 3})
+  void itGoesOnAfterTakingBackTheNumbersOfLaterBatches(int storedMeanwhile) {
+    cluster.createTopic(TOPIC);
+    answer(connect(FORMER_LEADER), 0, 0, "a b c d e f g h i j".split(" "));
+    for (int sequence = 10; sequence < 10 + storedMeanwhile; sequence++) {
+      assertThat(answer(connect(), 0, sequence, "k" + sequence)).isEqualTo(Errors.NONE);
+    }
+
+    List<Errors> answers = new ArrayList<>();
+    while (answers.size() < 24 && !answers.contains(Errors.NONE)) {
+      cluster.runFor(Duration.ofSeconds(5));
+      answers.add(answer(connect(), 0, storedMeanwhile, "later" + answers.size()));
+    }
+
+    assertThat(stored()).doesNotHaveDuplicates();
+    assertThat(answers).as("the later sends").contains(Errors.NONE);
   }
 
   private void insistOn(int sequence, String... keys) {
