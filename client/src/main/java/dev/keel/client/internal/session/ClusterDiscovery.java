@@ -72,6 +72,10 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
 
   private final Deferred asking;
   private @Nullable DiskId betterInformed;
+
+  /** A seed that answered where another had not. It is asked until a known broker is connected. */
+  private @Nullable Address survivingSeed;
+
   private @Nullable Routes latest;
   private @Nullable ClusterView view;
   private Duration gap = SHORTEST_GAP;
@@ -203,6 +207,7 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
 
   @Override
   public void up(DiskId peer) {
+    survivingSeed = null;
     if (down.remove(peer)) {
       gap = SHORTEST_GAP;
     }
@@ -260,8 +265,13 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
                 together(doubted.values(), refreshing ? table.firstHashes() : Set.of())),
             together(wantedBrokers, refreshing ? down : Set.of()));
     waiting.subList(0, asked.size()).clear();
-    List<DiskId> askFirst =
-        together(Stream.ofNullable(betterInformed).toList(), knownBrokers(!refreshing));
+    List<DiskId> known = knownBrokers(!refreshing);
+    List<Address> inOrder = shuffled(seeds);
+    if (survivingSeed != null && !refreshing) {
+      known = List.of();
+      Collections.swap(inOrder, 0, inOrder.indexOf(survivingSeed));
+    }
+    List<DiskId> askFirst = together(Stream.ofNullable(betterInformed).toList(), known);
     doubted.clear();
     betterInformed = null;
     wantedBrokers.clear();
@@ -269,7 +279,7 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
     inFlight = true;
     ask(
         askFirst,
-        shuffled(seeds),
+        inOrder,
         request,
         (Routes routes) -> take(routes),
         result -> {
@@ -354,9 +364,19 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
     List<HedgedRequest.Attempt<R>> attempts =
         new ArrayList<>(first.stream().map(atBroker).toList());
     for (Address seed : then) {
+      boolean isFallback = !attempts.isEmpty();
       attempts.add(
           new HedgedRequest.Attempt<>(
-              answer -> connections.call(seed, request, checked.apply(answer)),
+              answer ->
+                  connections.call(
+                      seed,
+                      request,
+                      result -> {
+                        if (isFallback && latest == null && result instanceof Result.Ok) {
+                          survivingSeed = seed;
+                        }
+                        checked.apply(answer).complete(result);
+                      }),
               () -> connections.abandonDial(seed)));
     }
     if (first.isEmpty()) {
