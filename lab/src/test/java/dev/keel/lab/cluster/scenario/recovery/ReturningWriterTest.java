@@ -24,8 +24,18 @@ class ReturningWriterTest {
     SimCluster cluster = vnode.cluster;
     RawClient raw = new RawClient(cluster);
     cluster.createTopic(TOPIC);
+    List<SimBroker> root =
+        vnode.survivor.savedMap().root().disks().stream().map(cluster::withDisk).toList();
     List<SimBroker> holders =
-        vnode.rollUntil(TOPIC, replicas -> Collections.disjoint(replicas, vnode.replicas()));
+        vnode.rollUntil(
+            TOPIC,
+            replicas ->
+                Collections.disjoint(replicas, vnode.replicas())
+                    && 2
+                            * Stream.concat(replicas.stream(), vnode.doomed.stream())
+                                .filter(root::contains)
+                                .count()
+                        < root.size());
     vnode.publish(TOPIC, "a1");
     Segment old = cluster.describe(TOPIC).ranges().getFirst();
     List<SimBroker> away = Stream.concat(holders.stream(), vnode.doomed.stream()).toList();
