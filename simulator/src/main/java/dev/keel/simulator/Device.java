@@ -16,6 +16,7 @@ final class Device {
 
   private final Timeline timeline;
   private final ArrayDeque<Change> ahead = new ArrayDeque<>();
+  private Latency slowFlush = SLOW_FLUSH;
   private Latency usualFlush = Latency.micros(200, 2_000);
   private long busyUntilNanos;
   private long maxExtraFlushNanos;
@@ -53,7 +54,12 @@ final class Device {
 
   private void flush(long mostExtraNanos, Runnable undo) {
     boolean slow = timeline.random().nextInt(FLUSHES_PER_SLOW_ONE) == 0;
-    record((slow ? SLOW_FLUSH : usualFlush).stretchedBy(mostExtraNanos), undo);
+    record((slow ? slowFlush : usualFlush).stretchedBy(mostExtraNanos), undo);
+  }
+
+  void setEveryFlush(Latency latency) {
+    usualFlush = latency;
+    slowFlush = latency;
   }
 
   void setUsualFlush(Latency latency) {

@@ -153,6 +153,11 @@ public final class Drive {
     device.setUsualFlush(new Latency(least.toNanos(), most.toNanos()));
   }
 
+  /** Makes every flush take just this long, with no slow one now and then. */
+  public void setSteadyFlush(Duration time) {
+    device.setEveryFlush(new Latency(time.toNanos(), time.toNanos()));
+  }
+
   /** Caps how fast it writes, as a cloud volume does. There is no cap at first. */
   public void setWriteSpeed(long bytesPerSecond) {
     device.setWriteSpeed(bytesPerSecond);

@@ -98,8 +98,12 @@ class CommitCostTest {
     assertThat(spent.dividedBy(100 * CLUSTERS)).isLessThan(ofMillis(5));
   }
 
+  /** With the usual disks, four flushes in a row can take as long as a hold. */
   @Test
   void norIsOneWhoseKeysAnotherIsWaitingFor() {
+    cluster
+        .brokers()
+        .forEach(each -> each.machine().drive().setSteadyFlush(Duration.ofNanos(100_000)));
     cluster.createTopic("alarms", TopicSettings.DEFAULT.withMinRanges(2));
     var member = cluster.await(cluster.client().join("pager", List.of("alarms"), Start.EARLIEST));
     for (int i = 0; i < 5; i++) {
@@ -115,7 +119,7 @@ class CommitCostTest {
       Duration before = cluster.world().now();
       cluster.await(member.commit(last.cursor()));
 
-      assertThat(cluster.world().now().minus(before)).isLessThan(ofMillis(8));
+      assertThat(cluster.world().now().minus(before)).isLessThan(ofMillis(3));
       newcomer.close();
     }
   }
