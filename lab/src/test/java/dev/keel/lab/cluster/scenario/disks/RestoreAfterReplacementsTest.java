@@ -193,7 +193,9 @@ class RestoreAfterReplacementsTest {
 
     assertThat(three).as("copies set aside").noneMatch(broker -> broker.timesQuarantined() > 0);
     assertThat(missed.whyStopped().orElseThrow()).contains("restored from a backup");
-    assertThat(three.subList(1, 3)).allMatch(copy -> copy.whyNotReady().isPresent(), "waits");
+    assertThat(three.subList(1, 3))
+        .allMatch(copy -> copy.machine().isRunning() && copy.whyStopped().isEmpty(), "runs")
+        .allMatch(copy -> copy.whyNotReady().isPresent(), "waits");
     cluster.brokers().forEach(broker -> broker.machine().kill());
     backup.putBack(missed);
     three.forEach(SimBroker::start);
