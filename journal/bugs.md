@@ -274,6 +274,10 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [271](bugs/271-recovery-takes-a-taken-back-retention.md) | A vnode's recovery brings back a retention that a late rollback had taken back | fixed |
 | [272](bugs/272-recovery-prefers-taken-back-segments.md) | A vnode's recovery drops the newest records for a segment that a late rollback had taken back | fixed |
 | [273](bugs/273-two-histories-and-no-survivor.md) | A vnode's recovery with no survivor prefers a history that a late rollback had taken back | **open** |
+| [274](bugs/274-kafkajs-resend-under-new-numbers.md) | An idempotent KafkaJS send is stored twice when it is resent under the next numbers | **open** |
+| [276](bugs/276-kafkajs-falls-behind-its-notes.md) | After one paused broker an idempotent KafkaJS producer never sends again | **open** |
+| [279](bugs/279-sarama-hangs-at-a-failed-batch.md) | After a long outage an idempotent Sarama producer can still hang | **open** |
+| [282](bugs/282-new-client-among-dead-brokers.md) | A new client waited 3 s while three of nine brokers were down | fixed |
 
 ## Before the numbered list
 
