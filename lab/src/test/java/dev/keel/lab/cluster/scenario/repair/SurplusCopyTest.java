@@ -9,6 +9,8 @@ import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.Frame;
@@ -16,6 +18,7 @@ import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies;
 import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -146,11 +149,12 @@ class SurplusCopyTest {
   @Test
   void aForgottenCopyIsKeptAndReadIfAllThreeReplicasDieDuringItsAudit() {
     var large = new SimCluster(new World(1), 12, 1, StorageSettings.TINY);
-    Segment only = large.createTopic(TOPIC).ranges().getFirst();
+    String topic = topicApartFromItsVnode(large);
+    Segment only = large.describe(topic).ranges().getFirst();
     SimBroker forgotten = large.withDisk(only.placement().followers().getFirst());
     var reader = RawClient.posingAsBroker(large);
-    large.publish(TOPIC, "a1");
-    large.await(large.admin().split(TOPIC, Bytes.utf8("a")));
+    large.publish(topic, "a1");
+    large.await(large.admin().split(topic, Bytes.utf8("a")));
     large.awaitStatus(status -> status.underReplicated() == 0);
     forgotten.machine().kill();
     large.awaitStatus(
@@ -161,11 +165,11 @@ class SurplusCopyTest {
             .filter(broker -> holds(large, reader, broker, only, 0))
             .toList();
     // The repair may have chosen the vnode's leader, which has to outlive the three.
-    if (replicas.contains(large.leaderFor(TOPIC))) {
-      large.pause(large.leaderFor(TOPIC), Duration.ofSeconds(2));
+    if (replicas.contains(large.leaderFor(topic))) {
+      large.pause(large.leaderFor(topic), Duration.ofSeconds(2));
       large.runFor(Duration.ofSeconds(3));
     }
-    assertThat(replicas).hasSize(3).doesNotContain(large.leaderFor(TOPIC));
+    assertThat(replicas).hasSize(3).doesNotContain(large.leaderFor(topic));
 
     large
         .world()
@@ -184,7 +188,7 @@ class SurplusCopyTest {
 
     assertThat(replicas).noneMatch(broker -> broker.machine().isRunning());
     assertThat(holds(large, reader, forgotten, only, 0)).isTrue();
-    var copy = large.await(large.client().read(TOPIC, Start.EARLIEST));
+    var copy = large.await(large.client().read(topic, Start.EARLIEST));
     assertThat(SimCluster.valuesOf(large.await(copy.poll(1, AN_AUDIT)).records()))
         .containsExactly("a1");
   }
@@ -225,6 +229,18 @@ class SurplusCopyTest {
 
     // The writer has taken its copy again, and only that made one of the others a surplus.
     assertThat(holders(segment)).hasSize(3).contains(follower, writer).allMatch(this::hasWholeCopy);
+  }
+
+  /** A vnode that lost its majority along with the segment's replicas could serve no read. */
+  private static String topicApartFromItsVnode(SimCluster cluster) {
+    ClusterMap map = cluster.await(cluster.admin().freshView()).map();
+    for (int i = 0; ; i++) {
+      String topic = TOPIC + i;
+      var replicas = cluster.createTopic(topic).ranges().getFirst().placement().replicas();
+      if (Collections.disjoint(replicas, map.ring().at(Ring.hashOf(topic)).replicaSet().disks())) {
+        return topic;
+      }
+    }
   }
 
   /** Unlike a read, this sets off no repair. */
