@@ -8,12 +8,15 @@ import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.Ring;
+import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One of five brokers is slow, and is never silent for long enough to be given up. */
 class SlowWriterTest {
@@ -47,10 +50,12 @@ class SlowWriterTest {
   }
 
   /** Their writer is held up too, but a third slow broker would make slowness seem widespread. */
-  @Test
-  void twoSlowDisksOfSevenAreDegradedThoughTheyFollowOneWriter() {
+  @ParameterizedTest(name = "both hold the topic's vnode: {0}")
+  @ValueSource(booleans = {false, true})
+  @ExpectedToFail(bug = 278, with = "the topic after 30 s", cases = 2)
+  void twoSlowDisksOfSevenAreDegradedThoughTheyFollowOneWriter(boolean bothHoldTheVnode) {
     SimCluster seven = new SimCluster(1, 7, StorageSettings.SMALL);
-    String topic = topicWhoseVnodeCanDoWithoutItsFollowers(seven);
+    String topic = createTopicWhoseFollowers(bothHoldTheVnode, seven);
     var followers = seven.describe(topic).ranges().getFirst().placement().followers();
     Producer feed = seven.client().producer();
     seven.publish(topic, "a1");
@@ -62,7 +67,12 @@ class SlowWriterTest {
       seven.runFor(Duration.ofMillis(50));
     }
 
-    assertThat(seven.describe(topic).ranges().getFirst().placement().replicas())
+    var described = seven.admin().describeTopic(topic);
+    seven.runFor(Duration.ofSeconds(2));
+
+    assertThat(described).as("the topic after 30 s").isCompleted();
+    assertThat(described.join().ranges().getFirst().placement().replicas())
+        .as("the topic after 30 s")
         .doesNotContainAnyElementsOf(followers);
   }
 
@@ -80,13 +90,13 @@ class SlowWriterTest {
     assertAllAcknowledgedWithin(Duration.ofSeconds(2));
   }
 
-  /** A vnode with two slow disks of three is itself too slow to move anything. */
-  private static String topicWhoseVnodeCanDoWithoutItsFollowers(SimCluster cluster) {
+  private static String createTopicWhoseFollowers(boolean bothHoldTheVnode, SimCluster cluster) {
     for (int i = 0; ; i++) {
       String topic = TOPIC + i;
       var followers = cluster.createTopic(topic).ranges().getFirst().placement().followers();
       ClusterMap map = cluster.await(cluster.admin().freshView()).map();
-      if (!map.ring().at(Ring.hashOf(topic)).replicaSet().disks().containsAll(followers)) {
+      var voters = map.ring().at(Ring.hashOf(topic)).replicaSet().disks();
+      if (voters.containsAll(followers) == bothHoldTheVnode) {
         return topic;
       }
     }
