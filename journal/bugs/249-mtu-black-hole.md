@@ -9,8 +9,16 @@
 **Fix:** brokers pad their greetings, gossip's probes and some pings to a full packet, and the answers are padded alike (`MtuProbe`). The link then counts as cut: writers and leaders fail over, gossip finds the broker down, and it finds itself in a minority.
 The same real brokers then waited at most 1.4 s, with the hole inbound or outbound, and the status named the broker as down.
 
+On the simulator an inbound hole still cost up to 2.4 s, for three reasons:
+
+- The deaf broker, as a watcher, reported its peers to the client, which took that for a late answer and doubled its timeouts. A notice without records no longer stands for an echo.
+- The client's small greeting was welcomed at once, which doubled them too. It is now padded after a silence.
+- Only one ping in 0.5 s was padded, so a leader kept its followers for that much longer. It is now one in 0.25 s.
+
+Of 1,200 runs with three or five brokers, one then waited over 2 s, for 2.03 s. In the slow runs that were traced, a writer's first `ConfirmActive` was waiting at the deaf leader.
+
 The padding is 1,500 bytes. So a path between hosts with jumbo frames that carries 1,600 bytes but not 9,000 still goes unnoticed. So does a hole between a client and a broker alone.
 
-**Test:** `MtuBlackHoleTest`.
+**Test:** `MtuBlackHoleTest`, and `WatcherTest.soIsOneThatGoesDeaf`.
 
-**Cost:** a new field in `Hello`, `Welcome`, `Ping` and `GossipMessage`. A broker sends and receives about 40 kB a second more, at any size of cluster, and 3 kB for each dial to another. Such a broker is lost after `--lost-after`, like any that is cut off. A cluster whose links all drop full packets no longer forms.
+**Cost:** a new field in `Hello`, `Welcome`, `Ping` and `GossipMessage`. A broker sends and receives about 60 kB a second more, at any size of cluster, and 3 kB for each dial to another, as does a client that dials again after a silence. Such a broker is lost after `--lost-after`, like any that is cut off. A cluster whose links all drop full packets no longer forms.

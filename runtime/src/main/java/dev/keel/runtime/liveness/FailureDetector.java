@@ -156,6 +156,11 @@ public final class FailureDetector {
     mistakenUntil = now + timeouts.ticksIn(MISTAKEN_IF_BACK_WITHIN);
   }
 
+  /** Whether it gave up a peer that had been prompt, so lately that a welcome would undo that. */
+  public boolean hasJustGivenUp() {
+    return now < mistakenUntil && doublings() == 0;
+  }
+
   public Action connected() {
     if (now < mistakenUntil) {
       doubleTo(ownDoublings + 1);
@@ -187,6 +192,11 @@ public final class FailureDetector {
   /** Whether the peer has been heard so lately that it would count as slow if it had been. */
   public boolean wasHeardLately() {
     return heardAt > 0 && now - heardAt < timeouts.ticksIn(PROMPT_TO_UNDO_DOUBLINGS);
+  }
+
+  /** Whether nothing has been heard since the last ping. */
+  public boolean awaitsEcho() {
+    return pingedAt != NEVER;
   }
 
   /** Whether the silence is long enough to ping. */

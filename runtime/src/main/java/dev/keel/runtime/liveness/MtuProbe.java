@@ -12,13 +12,13 @@ public final class MtuProbe {
   /** With its headers, more than one Ethernet packet holds. */
   public static final Bytes PADDING = Bytes.wrap(new byte[1500]);
 
-  private static final Duration SHORTEST_GAP = Duration.ofMillis(500);
+  private static final Duration SHORTEST_GAP = Duration.ofMillis(250);
 
   private final Bytes padding;
   private final long gapTicks;
   private long dueAt;
 
-  /** Clients are many, so they pad nothing: they complain, and a broker probes for them. */
+  /** Clients are many, so they pad only the greeting that follows a silence. */
   public MtuProbe(ConnectionTimeouts timeouts, boolean inBroker) {
     this.padding = inBroker ? PADDING : Bytes.EMPTY;
     this.gapTicks = timeouts.ticksIn(SHORTEST_GAP);

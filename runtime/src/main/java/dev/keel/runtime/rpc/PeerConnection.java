@@ -259,7 +259,7 @@ final class PeerConnection implements Connection.Handler {
     if (dialled != null) {
       socket = shared.network().connect(shared.loop(), dialled, shared.plane(), this);
       FlushWatermark seen = shared.seenBoots().at(peer, dialled);
-      Bytes pad = mtu.padHello(now);
+      Bytes pad = detector.hasJustGivenUp() ? MtuProbe.PADDING : mtu.padHello(now);
       send(new Frame.Hello(shared.self(), peer, VersionRange.PROTOCOL, shared.secret(), seen, pad));
     }
     if (state != State.DOWN) {
@@ -315,7 +315,10 @@ final class PeerConnection implements Connection.Handler {
       fail();
       return;
     }
-    detector.heard();
+    // A broker that has gone deaf sends notices too. Only records can hold an echo up for long.
+    if (!detector.awaitsEcho() || !(frame instanceof Notice) || frame instanceof Notice.Deliver) {
+      detector.heard();
+    }
     calls.frameEnded();
     switch (frame) {
       case Frame.Welcome welcome -> {

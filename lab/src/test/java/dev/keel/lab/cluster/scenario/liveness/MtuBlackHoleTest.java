@@ -9,11 +9,14 @@ import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.wire.Frame;
 import dev.keel.simulator.Machine;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,6 +46,32 @@ class MtuBlackHoleTest {
 
     cluster.world().heal();
     cluster.runUntil(() -> victim.whyNotReady().isEmpty());
+  }
+
+  /** A welcome would double its timeouts, just before it sent the record into the hole again. */
+  @Test
+  void aClientThatHasGivenTheBrokerUpIsNotWelcomedBackAtOnce() {
+    var cluster = new SimCluster(4, 3, StorageSettings.DEFAULT);
+    cluster.createTopic("t0");
+    SimClient client = cluster.newClient();
+    Producer producer = client.keel().producer();
+    cluster.await(producer.send("t0", "a", "small"));
+    Machine writer = cluster.writerOf("t0").machine();
+    List<Frame> fromWriter = new ArrayList<>();
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              if (sent.from().equals(writer.name()) && sent.to().equals(client.machine().name())) {
+                fromWriter.add(Frame.CODEC.decode(sent.frame()));
+              }
+            });
+
+    dropFullPackets(cluster, writer, client.machine(), true);
+    var unused = producer.send("t0", "a", Incompressible.text(4000));
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(fromWriter).doesNotHaveAnyElementsOfTypes(Frame.Welcome.class);
   }
 
   private static boolean holdsUp(SimBroker broker, DiskId peer) {

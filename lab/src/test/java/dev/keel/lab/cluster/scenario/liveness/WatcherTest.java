@@ -68,6 +68,19 @@ class WatcherTest {
     assertThat(dialledAgain).isDone();
   }
 
+  /** It still sends, and reports that the brokers that it watches have fallen silent. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void soIsOneThatGoesDeaf(int victim) {
+    SimBroker deaf = cluster.brokers().get(victim);
+    var dialledAgain = nextDial(client, deaf);
+    cluster.world().cut(client.machine(), deaf.machine());
+    cluster.othersThan(deaf).forEach(other -> cluster.world().cut(other.machine(), deaf.machine()));
+    cluster.runFor(Duration.ofMillis(800));
+
+    assertThat(dialledAgain).isDone();
+  }
+
   /** With no member, no heartbeat of its own can show it the way. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4})
