@@ -101,7 +101,9 @@ public final class StartupRollbackCheck {
   private State state;
   private final long startNanos;
   private long quorumNanos;
+  private long passedNanos;
   private long startEpoch;
+  private long lastEpoch;
   private Set<DiskId> rosterDisks;
   private @Nullable Long lastRemovalNanos;
   private List<BrokerId> loggedWitnesses = List.of();
@@ -131,6 +133,8 @@ public final class StartupRollbackCheck {
     this.state = identity.isNew() ? State.PASSED : State.ASKING;
     this.startNanos = loop.nanoTime();
     this.startEpoch = identity.map() == null ? 0 : identity.map().epoch();
+    this.lastEpoch = startEpoch;
+    this.passedNanos = startNanos;
     this.rosterDisks = identity.map() == null ? Set.of() : disksOf(identity.map());
   }
 
@@ -167,6 +171,11 @@ public final class StartupRollbackCheck {
 
   /** Notes when a disk leaves the roster, so that a peer can tell whether it started before. */
   public void onMap(ClusterMap map) {
+    // A peer's later map comes at once. One that never came is of a history that has ended.
+    if (hasPassed() && loop.nanoTime() - passedNanos > DATES_THE_START_FOR.toNanos()) {
+      startEpoch = Math.min(startEpoch, lastEpoch);
+    }
+    lastEpoch = map.epoch();
     Set<DiskId> before = rosterDisks;
     rosterDisks = disksOf(map);
     if (!rosterDisks.containsAll(before)) {
@@ -373,6 +382,7 @@ public final class StartupRollbackCheck {
         && rosterPeers.isQuorumToStart(agreeing)
         && !awaitsWitnesses()) {
       state = restsOnStandIns() ? State.PASSED_BY_STAND_INS : State.PASSED;
+      passedNanos = loop.nanoTime();
       listeners.forEach(Runnable::run);
     }
   }

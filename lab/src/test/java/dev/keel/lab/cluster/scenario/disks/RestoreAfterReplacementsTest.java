@@ -173,6 +173,32 @@ class RestoreAfterReplacementsTest {
     assertThat(removed.isOnTheRosterOf(missed)).isFalse();
   }
 
+  @Test
+  void norIfItFindsThatBrokersDiskSound() {
+    List.of(addBroker(), addBroker()).forEach(SimBroker::allowToStop);
+    Backup ofFive = Backup.of(cluster);
+    SimBroker removed = three.getFirst();
+    SimBroker missed = three.getLast();
+    missed.allowToStop();
+    cluster.brokers().forEach(ofFive::putBack);
+    cluster.othersThan(removed).forEach(SimBroker::start);
+    cluster.runFor(ofSeconds(5));
+    cluster.othersThan(missed).forEach(ofFive::putBack);
+    missed.restart();
+    removed.start();
+    cluster.runFor(ofSeconds(3));
+    cluster.othersThan(missed).stream().skip(1).forEach(SimBroker::start);
+    cluster.runUntil(() -> missed.whyStopped().isPresent());
+    ofFive.putBack(missed);
+    missed.start();
+    cluster.runFor(ofSeconds(20));
+
+    cluster.await(cluster.newClient().keel().clusterAdmin().drains().remove(removed.toString()));
+    cluster.runFor(ofSeconds(60));
+
+    assertThat(removed.isOnTheRosterOf(missed)).isFalse();
+  }
+
   /** The copies ask it, since it is on their roster. */
   @Test
   void soTheyDoThoughOneOfThemWasNotPutBack() {
