@@ -276,7 +276,10 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [273](bugs/273-two-histories-and-no-survivor.md) | A vnode's recovery with no survivor prefers a history that a late rollback had taken back | **open** |
 | [274](bugs/274-kafkajs-resend-under-new-numbers.md) | An idempotent KafkaJS send is stored twice when it is resent under the next numbers | **open** |
 | [276](bugs/276-kafkajs-falls-behind-its-notes.md) | After one paused broker an idempotent KafkaJS producer never sends again | **open** |
+| [278](bugs/278-two-slow-disks-of-a-vnode.md) | A vnode with two very slow disks takes minutes to move its segments off them | **open** |
 | [279](bugs/279-sarama-hangs-at-a-failed-batch.md) | After a long outage an idempotent Sarama producer can still hang | **open** |
+| [280](bugs/280-gateways-stall-at-one-cut-link.md) | With one link cut, the gateways at its two ends stall some topics for as long as the cut lasts | **open** |
+| [281](bugs/281-removed-broker-still-rejoins.md) | A removed broker still joined again, if the missed broker had found its disk sound | fixed |
 | [282](bugs/282-new-client-among-dead-brokers.md) | A new client waited 3 s while three of nine brokers were down | fixed |
 
 ## Before the numbered list
