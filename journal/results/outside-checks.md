@@ -210,3 +210,25 @@ Other scripts struck one broker under a checked HTTP load, in seven runs on thre
 - A frozen or full volume, connections in one direction only, a kill after a follower's long absence, and faults beside 4,000 idle topics each cost under 2 s.
 
 Two runs (380101 and 380102) wrote 1.9 GiB in records of all sizes, with retention, deletions and a fast scrub, through 27 power cuts, kills, pauses and wipes. Every read was right, and no damage was reported.
+
+## At d02c9d04
+
+By an eighth reader, with the same options. 390001 ran alone on eight cores, which were about three quarters busy; the others ran two at a time there, without the JVM's second compiler. Each was run once.
+
+| Commit | Tool and options | Seed | Faults | Counts | Breaches |
+|---|---|---|---|---|---|
+| d02c9d04 | `clients --target 2`; load 28, 41 | 390001 | 15: kill, stop, pause, cut and isolate, each of each broker | 414,429 records, 71,429 commits | **Failed** on T1, 4 times, with no wrong answer. At pauses and isolations librdkafka waited 6.3 and 3.8 s, and Kafka's producer 3.5 and 3.4 (bug 78). All other clients waited at most 1.4, and at kills, stops and cuts all waited at most 1.5 |
+| d02c9d04 | `outside --brokers 3 --faults …`; load 41, 35 | 390002 | 17: pause 3, scatter 2; ambush, full, kill, kill_all, old_ambush, old_disk, power_cut, snapshot_ambush, split_vnode, stutter, wake_alone, wipe | 48,701 calls, 67,069 records | None. Waits: 0.6 s and 4.7 s |
+| d02c9d04 | `clients --secure`; load 41, 43 | 390003 | 8: revoke, kill, cut, reset, slow_link, new_token, renew, rotate | 501,008 records, 10,542 hostile requests | No wrong answer; no `--target` was given. **T1 was missed** at the revocation's cut: Kafka's producer waited 12.0 s, and other clients up to 4.5. In the rolling restarts they waited 12.0 and 3.9 |
+| d02c9d04 | `outside --brokers 5`; load 35, 82 | 390004 | 25, of 21 kinds | 66,618 calls, 103,534 records | None. Waits: 0.8 s and 2.0 s |
+| d02c9d04 | `clients --brokers 5`; load 43, 55 | 390005 | 4: 2 each of restore, lost_vnode | 340,623 records acknowledged, 306,476 stored, 21 possible gaps told | None. Reported only, and not traced: Kafka's producer fell up to 110 s behind, and other producers waited up to 42 |
+| d02c9d04 | `outside --brokers 7 --zones`; load 82, 82 | 390006 | 19, of 15 kinds | 59,583 calls, 91,922 records | None. Waits: 0.7 s and 5.8 s, after a swap of addresses |
+| d02c9d04 | `clients --target 2 --turns 2`; load 55, 75 | 390007 | 8: cut_member, slow_members, freeze_member and kill_member, of Python's and Node's groups | 327,582 records, 30,439 commits | None. Silent members' keys were served again in 9.4 to 11.2 s. Reported only, and not traced: at a member's cut, Python's group waited up to 12.7 s, and Kafka's producer 7.2 |
+| d02c9d04 | `clients --brokers 5 --vnodes 2`; load 82, 70 | 390008 | 2: outage, two_disks | 156,270 records acknowledged, 157,637 stored, 8 possible gaps told | None |
+
+What the logs say of the misses:
+
+- **In 390001 each was a Kafka producer's own timeout of 3 s.** At those four faults the segments were sealed within 0.8 s. The producers then had no answer for 3.1 to 3.8 s, and librdkafka once for 6.2.
+  That came at the first pause after the restarts, and fits the two timeouts of [bug 258](../bugs/258-librdkafka-waits-twice.md); librdkafka's debug log was off. Python waited 1.2 s, against 2.1 before the fix of bug 250.
+- **In 390003 the cores were 93% to 98% busy around the cut**, since the revocation starts nine more clients. Kafka's producer was 6.5 s behind before the cut, had no answer for 2.6 s, and caught up 14 s after the cut.
+  The broker's segments were sealed within a second. In the rolling restarts it also fell behind by degrees, with no gap over 1.4 s. No run on idle cores was made, so the load is not shown to be the cause.
