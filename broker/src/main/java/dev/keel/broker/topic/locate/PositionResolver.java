@@ -158,6 +158,14 @@ public final class PositionResolver {
       done.fail(DecodedCursor.foreignTo(topic.name()));
       return;
     }
+    // A topic whose skips have all expired would find nothing there, and not refuse.
+    if (topic.ranges().stream()
+        .anyMatch(
+            range ->
+                inSegment(range, request.from()).highest() > range.segment().positionLimit())) {
+      done.fail(DecodedCursor.TAKEN_BACK);
+      return;
+    }
     Callback<StepFunction> bounded =
         done.delegateFailure(
             from ->

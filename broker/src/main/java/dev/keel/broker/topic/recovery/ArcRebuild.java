@@ -2,18 +2,22 @@ package dev.keel.broker.topic.recovery;
 
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.placement.SegmentPlacer;
+import dev.keel.broker.topic.state.PossibleTail;
 import dev.keel.broker.topic.state.RecoveryStep;
+import dev.keel.broker.topic.state.RecoveryStep.Finding;
 import dev.keel.broker.topic.state.ReplicaTaskQueues;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.TopicName;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * One attempt to rebuild all the topics of a vnode's arc, one name at a time.
@@ -30,13 +35,15 @@ import java.util.function.BooleanSupplier;
  * <ol>
  *   <li>Ask every serving broker which topics it has copies of.
  *   <li>Have them all fence and list the copies of each topic that has had the name.
- *   <li>Drop the topics that had been deleted, and rebuild the latest.
+ *   <li>Drop the topics that had been deleted, list as orphaned tails the namesakes that a rollback
+ *       took back, and rebuild the latest.
  * </ol>
  */
 public final class ArcRebuild {
   private final TopicContext context;
   private final ClusterSweep sweep;
   private final SegmentPlacer placer;
+  private final Term lastTerm;
   private final NavigableMap<TopicName, Set<TopicId>> remaining = new TreeMap<>();
 
   /** {@code lastTerm} is that of the survivor's last command. */
@@ -44,6 +51,7 @@ public final class ArcRebuild {
     this.context = context;
     this.sweep = new ClusterSweep(context, lastHash, lastTerm, resigned);
     this.placer = new SegmentPlacer(context);
+    this.lastTerm = lastTerm;
   }
 
   public void run(Callback<Done> done) {
@@ -80,12 +88,21 @@ public final class ArcRebuild {
   }
 
   private void rebuild(TopicName name, List<TopicCopies> namesakes, Callback<Done> done) {
-    TopicCopies latest =
+    List<TopicCopies> candidates =
         namesakes.stream()
             .filter(
                 copies ->
                     !wasDeleted(copies)
                         && (knownOf(copies).isPresent() || !copies.holders().isEmpty()))
+            .toList();
+    // With no rival, a topic displaces nothing, and is rebuilt whatever its history.
+    List<TopicCopies> takenBack =
+        candidates.stream().allMatch(this::wasTakenBack)
+            ? List.of()
+            : candidates.stream().filter(this::wasTakenBack).toList();
+    TopicCopies latest =
+        candidates.stream()
+            .filter(copies -> !takenBack.contains(copies))
             .max(Comparator.comparingLong(TopicCopies::layoutVersion))
             .orElse(null);
     List<RecoveryStep> drops =
@@ -96,7 +113,8 @@ public final class ArcRebuild {
             .<RecoveryStep>map(copies -> new RecoveryStep.Drop(copies.topic(), copies.holders()))
             .toList();
     Gather.all(
-        drops,
+        Stream.concat(drops.stream(), takenBack.stream().map(copies -> asTails(name, copies)))
+            .toList(),
         this::propose,
         done.<List<Done>>delegateFailure(
             dropped -> {
@@ -112,6 +130,24 @@ public final class ArcRebuild {
                                 .run(done)));
               }
             }));
+  }
+
+  /** The survivor would have a topic of its own history that is older than its last term. */
+  private boolean wasTakenBack(TopicCopies copies) {
+    return knownOf(copies).isEmpty()
+        && copies.segments().values().stream()
+            .anyMatch(segment -> lastTerm.isAfter(segment.descriptor().openedIn()));
+  }
+
+  /** In one step, since a later attempt passes over a topic that has any such tail. */
+  private static RecoveryStep asTails(TopicName name, TopicCopies copies) {
+    List<Finding> tails = new ArrayList<>();
+    for (SegmentCopies found : copies.segments().values()) {
+      for (DiskId holder : found.reachingBeyond(found.segment().start())) {
+        tails.add(new Finding.Tail(PossibleTail.ofTakenBackTopic(name, found.segment(), holder)));
+      }
+    }
+    return new RecoveryStep.Adopt(copies.topic(), tails);
   }
 
   /** A deletion's last entry follows a committed first, so the survivor's word of one holds too. */

@@ -4,6 +4,7 @@ import dev.keel.client.ReadRecord;
 import dev.keel.client.RecordId;
 import dev.keel.client.internal.session.ClientSession;
 import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
@@ -52,12 +53,17 @@ final class ResentRecordSearch {
   private final ClientSession session;
   private final OrphanedTail tail;
   private final Callback<Set<Long>> done;
+  private final Map<ProducerId, Long> firstSequences = new HashMap<>();
   private final Map<ProducerId, Long> lastSequences = new HashMap<>();
   private final Map<ProducerId, LastNamedBatch> named = new LinkedHashMap<>();
   private final LongSummaryStatistics keyHashes = new LongSummaryStatistics();
+  private final LongSummaryStatistics timestamps = new LongSummaryStatistics();
 
   /** By id, since the two halves of a merged range may each read the same batch. */
   private final Map<Contents, Set<RecordId>> resends = new HashMap<>();
+
+  /** Whether the search also reads what the topic had before the tail. */
+  private boolean readsEarlierRecords;
 
   /** {@code done} gets the positions of those records in the tail. */
   ResentRecordSearch(ClientSession session, OrphanedTail tail, Callback<Set<Long>> done) {
@@ -70,6 +76,8 @@ final class ResentRecordSearch {
     readTail(
         tail.from(),
         (batch, records) -> {
+          timestamps.accept(batch.timestampMillis());
+          firstSequences.putIfAbsent(batch.sender(), batch.sequenceBounds()[0]);
           lastSequences.put(batch.sender(), batch.lastSequence());
           if (batch.isNamed()) {
             named.put(batch.sender(), LastNamedBatch.of(batch));
@@ -97,7 +105,10 @@ final class ResentRecordSearch {
   }
 
   private void search(TopicId topic) {
-    long from = topic.equals(tail.segment().topic()) ? tail.from() : 0;
+    searchFrom(topic, topic.equals(tail.segment().topic()) ? tail.from() : 0);
+  }
+
+  private void searchFrom(TopicId topic, long from) {
     search(
         topic,
         lastSequences.isEmpty()
@@ -117,11 +128,32 @@ final class ResentRecordSearch {
     long untilMillis = Math.min(firstMillis, Long.MAX_VALUE - span) + span;
     session.call(
         new FindResent(tail.topic(), topic, lastSequences, from, untilMillis),
-        done.delegateFailure(
+        Callback.of(
             page -> {
               page.batches().forEach(this::noteResends);
-              search(topic, page.next(), Math.min(firstMillis, page.timestampMillis()));
+              boolean isLater =
+                  !readsEarlierRecords || page.timestampMillis() > timestamps.getMax();
+              search(
+                  topic,
+                  page.next(),
+                  isLater ? Math.min(firstMillis, page.timestampMillis()) : firstMillis);
+            },
+            failure -> {
+              if (failure.code() == ErrorCode.INVALID_CURSOR && !readsEarlierRecords) {
+                // The tail's positions are of another history, and do not tell where that forked.
+                readsEarlierRecords = true;
+                searchFrom(topic, 0);
+              } else {
+                done.fail(failure);
+              }
             }));
+  }
+
+  /** An unnamed producer's numbers are only bounds, so the time must agree. */
+  private boolean precedesTail(Batch batch, long sequenceBound) {
+    return readsEarlierRecords
+        && sequenceBound < firstSequences.getOrDefault(batch.sender(), 0L)
+        && (batch.isNamed() || batch.timestampMillis() <= timestamps.getMin());
   }
 
   private void noteResends(Batch batch) {
@@ -129,7 +161,8 @@ final class ResentRecordSearch {
     long[] bounds = batch.sequenceBounds();
     int next = 0;
     for (ReadRecord record : recordsOf(batch)) {
-      if (bounds[next++] <= lastInTail) {
+      long bound = bounds[next++];
+      if (bound <= lastInTail && !precedesTail(batch, bound)) {
         resends
             .computeIfAbsent(Contents.of(batch, record), unused -> new HashSet<>())
             .add(record.id());
