@@ -275,7 +275,9 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [272](bugs/272-recovery-prefers-taken-back-segments.md) | A vnode's recovery drops the newest records for a segment that a late rollback had taken back | fixed |
 | [273](bugs/273-two-histories-and-no-survivor.md) | A vnode's recovery with no survivor prefers a history that a late rollback had taken back | **open** |
 | [274](bugs/274-kafkajs-resend-under-new-numbers.md) | An idempotent KafkaJS send is stored twice when it is resent under the next numbers | **open** |
+| [275](bugs/275-republish-of-a-taken-back-segment.md) | `orphans republish` refuses a tail whose segment began after a restart that was taken back | fixed |
 | [276](bugs/276-kafkajs-falls-behind-its-notes.md) | After one paused broker an idempotent KafkaJS producer never sends again | **open** |
+| [277](bugs/277-recovery-prefers-a-taken-back-namesake.md) | A vnode's recovery replaces a live topic with a namesake that a late rollback had taken back | fixed |
 | [278](bugs/278-two-slow-disks-of-a-vnode.md) | A vnode with two very slow disks takes minutes to move its segments off them | **open** |
 | [279](bugs/279-sarama-hangs-at-a-failed-batch.md) | After a long outage an idempotent Sarama producer can still hang | **open** |
 | [280](bugs/280-gateways-stall-at-one-cut-link.md) | With one link cut, the gateways at its two ends stall some topics for as long as the cut lasts | **open** |
