@@ -102,6 +102,7 @@ final class RecoveryApplier {
     forget(topic, segment.id());
     topic.addBoundariesOf(segment.segment().keys());
     topic.sealedSegments().add(segment);
+    topic.skippedNumbers().endAt(segment.id().number());
     for (DiskId replica : segment.replicas()) {
       Optional.ofNullable(topics.tails().find(replica, segment.id()))
           .ifPresent(topics.tails()::remove);

@@ -34,6 +34,17 @@ public final class SkippedSegmentNumbers {
     }
   }
 
+  /** A recovery has found a segment with this number, so no skip over it was ever committed. */
+  void endAt(long number) {
+    Map.Entry<Long, Long> skip = untilByFrom.floorEntry(number);
+    if (skip != null && number < skip.getValue()) {
+      untilByFrom.remove(skip.getKey());
+      if (skip.getKey() < number) {
+        untilByFrom.put(skip.getKey(), number);
+      }
+    }
+  }
+
   /** Once a later segment has expired, so has whatever another history wrote before it. */
   void dropBelow(long expired) {
     untilByFrom.headMap(expired).clear();

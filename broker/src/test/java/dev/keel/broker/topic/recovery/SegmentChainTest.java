@@ -130,6 +130,18 @@ class SegmentChainTest {
                     .noneMatch(DataRequest.DeleteCopy.class::isInstance));
   }
 
+  /** A later recovery leaves out the copies of segments that the survivor has never opened. */
+  @Test
+  void andSoDoesTheSkipOfNumbersThatCameWithIt() {
+    sealAt(10, 90);
+    found(1, 0, null, 10, 10);
+    found(50, 10, before(1, 0, 10), 11, 11);
+
+    assertRebuiltAs(tuple(1L, 10L), tuple(50L, 11L));
+    assertThat(topic().hasEverOpened(new SegmentId(ID, 50))).isTrue();
+    assertThat(topic().hasEverOpened(new SegmentId(ID, 49))).isFalse();
+  }
+
   @Test
   void soDoesOneWhoseSuccessorHasNoRecords() {
     sealAt(8);
@@ -210,12 +222,23 @@ class SegmentChainTest {
   }
 
   private void sealAt(long end) {
+    sealAt(end, 0);
+  }
+
+  private void sealAt(long end, long nextNumber) {
     List<SegmentId> first = List.of(new SegmentId(ID, 1));
     SealPlan roll = SealPlan.roll(KeyRange.ALL);
     apply(new TopicCommand.BeginSeal(NAME, first, roll));
     apply(
         new TopicCommand.FinishSeal(
-            NAME, first, List.of(summary(end)), roll, List.of(PLACEMENT), List.of(), 0, 0));
+            NAME,
+            first,
+            List.of(summary(end)),
+            roll,
+            List.of(PLACEMENT),
+            List.of(),
+            0,
+            nextNumber));
   }
 
   private void found(long number, long start, @Nullable Predecessor before, long... ends) {
