@@ -232,3 +232,16 @@ What the logs say of the misses:
   That came at the first pause after the restarts, and fits the two timeouts of [bug 258](../bugs/258-librdkafka-waits-twice.md); librdkafka's debug log was off. Python waited 1.2 s, against 2.1 before the fix of bug 250.
 - **In 390003 the cores were 93% to 98% busy around the cut**, since the revocation starts nine more clients. Kafka's producer was 6.5 s behind before the cut, had no answer for 2.6 s, and caught up 14 s after the cut.
   The broker's segments were sealed within a second. In the rolling restarts it also fell behind by degrees, with no gap over 1.4 s. No run on idle cores was made, so the load is not shown to be the cause.
+
+## At a160b53a
+
+By a ninth reader, with the same options. They ran two at a time on eight cores, which were about 85% busy when sampled, without the JVM's second compiler. Each was run once.
+
+| Commit | Tool and options | Seed | Faults | Counts | Breaches |
+|---|---|---|---|---|---|
+| a160b53a | `clients --brokers 5`; load 76, 105 | 400001 | 4: 2 each of restore, lost_vnode | 333,676 records acknowledged, 287,451 stored, 24 possible gaps told | None. Reported only, and not traced: Kafka's producer waited up to 39 s, and other producers 27 |
+| a160b53a | `outside --brokers 5 --zones --faults …`; load 76, 110 | 400002 | 23: 2 each of drain, split_vnode, tangle, term, zone; ambush, blackout, bridge, flap, isolate, kill, kill_all, kill_many, lossy, old_disk, pause, wake_alone, zone_amid_move | 60,991 calls, 83,750 records | None. Waits: 0.4 s and 2.9 s |
+| a160b53a | `outside --brokers 3`; load 105, 94 | 400003 | 23, of 20 kinds | 62,172 calls, 133,618 records | None. Waits: 0.8 s and 3.2 s |
+| a160b53a | `clients --random 20`; load 110, 152 | 400004 | 20 of kill, pause, cut, isolate, two, blips, reset and member | 249,197 records, 15,579 commits | No wrong answer; no `--target` was given. **T1 was missed, and not traced:** Kafka's producer waited 8.8 s at cuts, 3.8 at kills and 3.4 at pauses. At cuts groups waited up to 3.4, librdkafka 2.2 and Python 2.1; at pauses, HTTP 2.2. At resets of connections Kafka's producer waited 7.1, and other clients up to 4.0 |
+
+No run at this commit had TLS and tokens, `two_disks`, or `--target`.
