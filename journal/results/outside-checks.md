@@ -233,7 +233,7 @@ What the logs say of the misses:
 - **In 390003 the cores were 93% to 98% busy around the cut**, since the revocation starts nine more clients. Kafka's producer was 6.5 s behind before the cut, had no answer for 2.6 s, and caught up 14 s after the cut.
   The broker's segments were sealed within a second. In the rolling restarts it also fell behind by degrees, with no gap over 1.4 s. No run on idle cores was made, so the load is not shown to be the cause.
 
-## At a160b53a
+## At a160b53a and 253afafe
 
 By a ninth reader, with the same options. They ran two at a time on eight cores, which were about 85% busy when sampled, without the JVM's second compiler. Each was run once.
 
@@ -243,5 +243,8 @@ By a ninth reader, with the same options. They ran two at a time on eight cores,
 | a160b53a | `outside --brokers 5 --zones --faults …`; load 76, 110 | 400002 | 23: 2 each of drain, split_vnode, tangle, term, zone; ambush, blackout, bridge, flap, isolate, kill, kill_all, kill_many, lossy, old_disk, pause, wake_alone, zone_amid_move | 60,991 calls, 83,750 records | None. Waits: 0.4 s and 2.9 s |
 | a160b53a | `outside --brokers 3`; load 105, 94 | 400003 | 23, of 20 kinds | 62,172 calls, 133,618 records | None. Waits: 0.8 s and 3.2 s |
 | a160b53a | `clients --random 20`; load 110, 152 | 400004 | 20 of kill, pause, cut, isolate, two, blips, reset and member | 249,197 records, 15,579 commits | No wrong answer; no `--target` was given. **T1 was missed, and not traced:** Kafka's producer waited 8.8 s at cuts, 3.8 at kills and 3.4 at pauses. At cuts groups waited up to 3.4, librdkafka 2.2 and Python 2.1; at pauses, HTTP 2.2. At resets of connections Kafka's producer waited 7.1, and other clients up to 4.0 |
+| 253afafe | `clients --brokers 5`; load 105, 150 | 400005 | 1: lost_vnode | 82,382 records acknowledged, 82,481 stored, 12 possible gaps told | None. Reported only: producers waited up to 29 s |
+| 253afafe | `clients --brokers 5`; load 108, 150 | 400006 | 1: restore | 99,081 records acknowledged, 81,083 stored | None. Reported only: Kafka's producer waited 19 s, and other producers up to 13 |
 
-No run at this commit had TLS and tokens, `two_disks`, or `--target`.
+The changes to recovery for bugs 275, 277 and 284 came after a160b53a, so only the last two runs had them. Neither made a second recovery, or one after a restore.
+None of the six had TLS and tokens, `two_disks`, or `--target`.
