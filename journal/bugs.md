@@ -283,6 +283,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [280](bugs/280-gateways-stall-at-one-cut-link.md) | With one link cut, the gateways at its two ends stall some topics for as long as the cut lasts | **open** |
 | [281](bugs/281-removed-broker-still-rejoins.md) | A removed broker still joined again, if the missed broker had found its disk sound | fixed |
 | [282](bugs/282-new-client-among-dead-brokers.md) | A new client waited 3 s while three of nine brokers were down | fixed |
+| [283](bugs/283-inbound-hole-misses-two-seconds.md) | After the fix of 249, a link that dropped large packets inbound often cost about 3 s | fixed |
 | [284](bugs/284-second-recovery-cuts-adopted-segments.md) | A second recovery cut out segments that the first had adopted | fixed |
 
 ## Before the numbered list

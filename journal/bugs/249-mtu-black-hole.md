@@ -7,9 +7,9 @@
 **Cause:** a connection that carried a large frame fell silent and was given up, but its next greeting was small, and was answered at once. So were heartbeats, gossip and the check of a suspected writer. Nobody took the broker for down.
 
 **Fix:** brokers pad their greetings, gossip's probes and some pings to a full packet, and the answers are padded alike (`MtuProbe`). The link then counts as cut: writers and leaders fail over, gossip finds the broker down, and it finds itself in a minority.
-The same real brokers then waited at most 1.4 s, with the hole inbound or outbound, and the status named the broker as down.
+The same real brokers then waited at most 1.4 s in a first run, with the hole inbound or outbound, and the status named the broker as down.
 
-On the simulator an inbound hole still cost up to 2.4 s, for three reasons:
+[An inbound hole](283-inbound-hole-misses-two-seconds.md) still cost up to 3 s, for three reasons:
 
 - The deaf broker, as a watcher, reported its peers to the client, which took that for a late answer and doubled its timeouts. A notice without records no longer stands for an echo.
 - The client's small greeting was welcomed at once, which doubled them too. It is now padded after a silence.
@@ -22,3 +22,4 @@ The padding is 1,500 bytes. So a path between hosts with jumbo frames that carri
 **Test:** `MtuBlackHoleTest`, and `WatcherTest.soIsOneThatGoesDeaf`.
 
 **Cost:** a new field in `Hello`, `Welcome`, `Ping` and `GossipMessage`. A broker sends and receives about 60 kB a second more, at any size of cluster, and 3 kB for each dial to another, as does a client that dials again after a silence. Such a broker is lost after `--lost-after`, like any that is cut off. A cluster whose links all drop full packets no longer forms.
+A client behind a hole of its own takes 5 s, and not 2, to get over a short outage. On links of under 1 Mbit/s the padding stalls the brokers, which is bug 287.
