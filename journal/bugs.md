@@ -285,6 +285,8 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [282](bugs/282-new-client-among-dead-brokers.md) | A new client waited 3 s while three of nine brokers were down | fixed |
 | [283](bugs/283-inbound-hole-misses-two-seconds.md) | After the fix of 249, a link that dropped large packets inbound often cost about 3 s | fixed |
 | [284](bugs/284-second-recovery-cuts-adopted-segments.md) | A second recovery cut out segments that the first had adopted | fixed |
+| [286](bugs/286-republish-after-a-recovery.md) | After a late rollback and a vnode's recovery, `orphans republish` stores resent records twice | **open** |
+| [287](bugs/287-padding-congests-a-narrow-link.md) | The padding of pings stalls brokers on very narrow links | **open** |
 
 ## Before the numbered list
 
