@@ -1,6 +1,6 @@
 # Bugs found
 
-Bugs 1 to 82 were listed at 204c6c0b, worst first within each kind. Later numbers were found while those were being fixed, and 92 was not used.
+Bugs 1 to 82 were listed at 204c6c0b, worst first within each kind. Later numbers were found while those were being fixed, and a few have no file: they were not used, or became part of another.
 Each file says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 
 | # | What was wrong | |
@@ -287,6 +287,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [284](bugs/284-second-recovery-cuts-adopted-segments.md) | A second recovery cut out segments that the first had adopted | fixed |
 | [286](bugs/286-republish-after-a-recovery.md) | After a late rollback and a vnode's recovery, `orphans republish` stores resent records twice | **open** |
 | [287](bugs/287-padding-congests-a-narrow-link.md) | The padding of pings stalls brokers on very narrow links | **open** |
+| [288](bugs/288-recovery-loops-on-a-large-namesake.md) | A recovery began again for ever if a taken-back namesake had very many segments | fixed |
 
 ## Before the numbered list
 

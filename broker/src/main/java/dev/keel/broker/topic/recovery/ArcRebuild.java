@@ -40,6 +40,8 @@ import java.util.stream.Stream;
  * </ol>
  */
 public final class ArcRebuild {
+  private static final int TAILS_PER_STEP = 5_000;
+
   private final TopicContext context;
   private final ClusterSweep sweep;
   private final SegmentPlacer placer;
@@ -113,7 +115,9 @@ public final class ArcRebuild {
             .<RecoveryStep>map(copies -> new RecoveryStep.Drop(copies.topic(), copies.holders()))
             .toList();
     Gather.all(
-        Stream.concat(drops.stream(), takenBack.stream().map(copies -> asTails(name, copies)))
+        Stream.concat(
+                drops.stream(),
+                takenBack.stream().flatMap(copies -> asTails(name, copies).stream()))
             .toList(),
         this::propose,
         done.<List<Done>>delegateFailure(
@@ -139,15 +143,20 @@ public final class ArcRebuild {
             .anyMatch(segment -> lastTerm.isAfter(segment.descriptor().openedIn()));
   }
 
-  /** In one step, since a later attempt passes over a topic that has any such tail. */
-  private static RecoveryStep asTails(TopicName name, TopicCopies copies) {
+  /** In as few steps as fit, since a later attempt passes over a topic that has any such tail. */
+  static List<RecoveryStep> asTails(TopicName name, TopicCopies copies) {
     List<Finding> tails = new ArrayList<>();
     for (SegmentCopies found : copies.segments().values()) {
       for (DiskId holder : found.reachingBeyond(found.segment().start())) {
         tails.add(new Finding.Tail(PossibleTail.ofTakenBackTopic(name, found.segment(), holder)));
       }
     }
-    return new RecoveryStep.Adopt(copies.topic(), tails);
+    List<RecoveryStep> steps = new ArrayList<>();
+    for (int from = 0; from < tails.size(); from += TAILS_PER_STEP) {
+      List<Finding> part = tails.subList(from, Math.min(tails.size(), from + TAILS_PER_STEP));
+      steps.add(new RecoveryStep.Adopt(copies.topic(), List.copyOf(part)));
+    }
+    return steps;
   }
 
   /** A deletion's last entry follows a committed first, so the survivor's word of one holds too. */

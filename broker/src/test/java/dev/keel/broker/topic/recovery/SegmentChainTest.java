@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.keel.broker.limits.MessageSizes;
 import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.broker.topic.state.PossibleTail;
 import dev.keel.broker.topic.state.RecoveryStep;
@@ -17,6 +18,7 @@ import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Result;
@@ -204,6 +206,20 @@ class SegmentChainTest {
 
     assertThat(chain.findings()).hasSize(1000);
     assertThat(chain.predecessors()).containsExactly(before(1000, 999, 1000));
+  }
+
+  @Test
+  void theTailsOfALongHistoryThatWasTakenBackFitInCommands() {
+    for (long number = 1; number <= 20_000; number++) {
+      found(number, number, null, number + 1);
+    }
+
+    List<RecoveryStep> steps = ArcRebuild.asTails(new TopicName("a".repeat(200)), copies);
+
+    assertThat(steps.stream().mapToInt(step -> ((RecoveryStep.Adopt) step).findings().size()).sum())
+        .isEqualTo(20_000);
+    assertThat(steps.stream().map(step -> Codec.of(RecoveryStep.class).encode(step).length()))
+        .allMatch(bytes -> bytes < MessageSizes.MAX_COMMAND_BYTES);
   }
 
   /** Twice, as after a failover. Each is a segment's number and end. */
