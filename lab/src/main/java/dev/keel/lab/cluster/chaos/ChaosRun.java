@@ -94,7 +94,7 @@ public final class ChaosRun {
       health.awaitWhole();
       clients.createTopics();
       RoundTraffic.begin(clients, chaosCluster.brokers());
-      clients.awaitProgress();
+      clients.awaitTraffic();
       chaosCluster.injectFaults(
           length, new RoundContext(recorder.faults(), mix.groups(), health, waiter));
       chaosLog.accept("The faults are over");

@@ -83,6 +83,15 @@ final class RoundClients implements AutoCloseable {
    * as every one was acknowledged.
    */
   void awaitProgress() {
+    awaitBilled(traffic::sweep);
+  }
+
+  /** Before any fault. Members are slow on purpose, for longer than one topic keeps its records. */
+  void awaitTraffic() {
+    awaitBilled(traffic::sweepWhatIsKept);
+  }
+
+  private void awaitBilled(Supplier<Traffic.Sweep> next) {
     List<Traffic.Sweep> sweeps = new ArrayList<>();
     long startNanos = System.nanoTime();
     waiter.until(
@@ -91,7 +100,7 @@ final class RoundClients implements AutoCloseable {
             onLoop(
                 () -> {
                   if (System.nanoTime() - startNanos >= sweeps.size() * BETWEEN_SWEEPS.toNanos()) {
-                    sweeps.add(traffic.sweep());
+                    sweeps.add(next.get());
                   }
                   return sweeps.stream().allMatch(sweep -> sweep.acknowledged().getAsBoolean())
                       && sweeps.stream().anyMatch(Traffic.Sweep::getAsBoolean);

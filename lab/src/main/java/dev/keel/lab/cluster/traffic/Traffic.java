@@ -83,10 +83,24 @@ public final class Traffic {
 
   /** Sends a record of each key of each lasting topic, at any time. */
   public Sweep sweep() {
+    return sweep(context.lasting);
+  }
+
+  /** The same, without the topics whose records can expire while a member is slow. */
+  public Sweep sweepWhatIsKept() {
+    long usual = TopicSettings.DEFAULT.retentionMillis();
+    return sweep(
+        context.mix.topics().entrySet().stream()
+            .filter(topic -> topic.getValue().retentionMillis() == usual)
+            .map(Map.Entry::getKey)
+            .toList());
+  }
+
+  private Sweep sweep(List<String> topics) {
     BurstProducer feed = new BurstProducer(context, adminProcess, ProducerOptions.DEFAULT);
     Bytes value = Bytes.utf8("sweep " + adminProcess.recorder.now());
     List<AppRecord> events = new ArrayList<>();
-    for (String topic : context.lasting) {
+    for (String topic : topics) {
       for (int key = 0; key < context.mix.recordContents().keys(); key++) {
         NewRecord record = new NewRecord(context.mix.recordContents().key(key), value, Map.of());
         events.add(adminProcess.recorder.eventOf(topic, record));
