@@ -93,6 +93,9 @@ class CommitCostTest {
         Delivery batch = cluster.await(member.poll(1, PERIOD));
         spent = spent.plus(timeOf(() -> member.commit(batch.cursor())));
       }
+      if (seed == 1) {
+        assertThat(spent.dividedBy(100)).as("the first cluster alone").isLessThan(ofMillis(5));
+      }
     }
 
     assertThat(spent.dividedBy(100 * CLUSTERS)).isLessThan(ofMillis(5));
