@@ -88,7 +88,7 @@ final class RoundClients implements AutoCloseable {
 
   /** Before any fault. Members are slow on purpose, for longer than one topic keeps its records. */
   void awaitTraffic() {
-    awaitBilled(traffic::sweepWhatIsKept);
+    awaitBilled(traffic::sweepForSlowMembers);
   }
 
   private void awaitBilled(Supplier<Traffic.Sweep> next) {

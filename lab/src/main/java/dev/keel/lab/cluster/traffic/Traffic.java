@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -83,24 +84,28 @@ public final class Traffic {
 
   /** Sends a record of each key of each lasting topic, at any time. */
   public Sweep sweep() {
-    return sweep(context.lasting);
+    return sweep(Set::containsAll);
   }
 
-  /** The same, without the topics whose records can expire while a member is slow. */
-  public Sweep sweepWhatIsKept() {
-    long usual = TopicSettings.DEFAULT.retentionMillis();
+  /** The same. But of a topic that can expire while a member is slow, any record billed will do. */
+  public Sweep sweepForSlowMembers() {
     return sweep(
-        context.mix.topics().entrySet().stream()
-            .filter(topic -> topic.getValue().retentionMillis() == usual)
-            .map(Map.Entry::getKey)
-            .toList());
+        (billed, events) ->
+            events.stream().allMatch(event -> billed.contains(event) || mayMiss(billed, event)));
   }
 
-  private Sweep sweep(List<String> topics) {
+  private boolean mayMiss(Set<AppRecord> billed, AppRecord event) {
+    String topic = event.key().topic();
+    return context.mix.topics().get(topic).retentionMillis()
+            != TopicSettings.DEFAULT.retentionMillis()
+        && billed.stream().anyMatch(other -> other.key().topic().equals(topic));
+  }
+
+  private Sweep sweep(BiPredicate<Set<AppRecord>, List<AppRecord>> enough) {
     BurstProducer feed = new BurstProducer(context, adminProcess, ProducerOptions.DEFAULT);
     Bytes value = Bytes.utf8("sweep " + adminProcess.recorder.now());
     List<AppRecord> events = new ArrayList<>();
-    for (String topic : topics) {
+    for (String topic : context.lasting) {
       for (int key = 0; key < context.mix.recordContents().keys(); key++) {
         NewRecord record = new NewRecord(context.mix.recordContents().key(key), value, Map.of());
         events.add(adminProcess.recorder.eventOf(topic, record));
@@ -113,7 +118,7 @@ public final class Traffic {
         () ->
             feed.isIdle()
                 && context.groupContexts.stream()
-                    .allMatch(team -> team.billed.containsAll(events)));
+                    .allMatch(team -> enough.test(team.billed, events)));
   }
 
   /**
