@@ -8,6 +8,6 @@
 
 **Fix:** a broker whose proof of a majority has been expired for 5 s abandons every segment before it takes another request for one. Like [148](148-frozen-through-a-revival.md), this goes by the broker's own clock.
 
-**Test:** `ReturningWriterTest`. It now passes without this fix too, since the map reaches the writer sooner, so a test that needs the fix is still to be written.
+**Test:** `ReturningWriterTest`. Its first case is the reproduction, which later fixes prevent too. Its second fails without this one.
 
 **Cost:** a broker that has been in a minority for 10 s rolls its segments.

@@ -1,13 +1,16 @@
 package dev.keel.lab.cluster.scenario.recovery;
 
 import static dev.keel.lab.cluster.scenario.recovery.DoomedVnode.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.protocol.wire.Frame;
+import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
@@ -59,5 +62,30 @@ class ReturningWriterTest {
       cluster.awaitFailure(raw.produce(holders.getFirst(), old, 0, 1, "a2"));
       cluster.runFor(Duration.ofMillis(20));
     }
+  }
+
+  /** Here every side was a minority, so no map has changed. But the replicas cannot know that. */
+  @Test
+  void theirSegmentEndsThoughNoMapSaysSo() {
+    var cluster = new SimCluster(2, 7, StorageSettings.TINY);
+    cluster.createTopic(TOPIC);
+    cluster.publish(TOPIC, "a1");
+    Segment old = cluster.describe(TOPIC).ranges().getFirst();
+    List<SimBroker> holders = old.placement().replicas().stream().map(cluster::withDisk).toList();
+    List<SimBroker> all = cluster.brokers();
+    for (SimBroker broker : all) {
+      if (!holders.contains(broker)) {
+        List<SimBroker> rest = all.stream().filter(each -> !each.equals(broker)).toList();
+        cluster.world().partition(List.of(broker.machine()), DoomedVnode.machinesOf(rest));
+      }
+    }
+    cluster.runFor(Duration.ofSeconds(12));
+    cluster.world().heal();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    SimBroker writer = cluster.withDisk(old.placement().writer());
+    var refusal = cluster.awaitFailure(new RawClient(cluster).produce(writer, old, 0, 1, "a2"));
+
+    assertThat(refusal.code()).isEqualTo(ErrorCode.MOVED);
   }
 }
