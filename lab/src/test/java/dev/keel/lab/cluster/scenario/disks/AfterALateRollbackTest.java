@@ -1,37 +1,27 @@
 package dev.keel.lab.cluster.scenario.disks;
 
 import static dev.keel.lab.cluster.harness.SimCluster.valuesOf;
+import static dev.keel.lab.cluster.scenario.disks.LateRollback.TOPIC;
+import static dev.keel.lab.cluster.scenario.disks.LateRollback.WHILE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.Start;
 import dev.keel.client.internal.admin.ClusterStatus;
-import dev.keel.client.internal.admin.VnodeRecoveries;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.cluster.Ring;
-import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.OrphanedTail;
-import dev.keel.protocol.topic.TopicName;
-import dev.keel.protocol.wire.TopicRequest;
-import dev.keel.simulator.Drive;
-import dev.keel.simulator.World;
-import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What the witness of a late rollback brings back from the first history, besides Raft logs. */
 class AfterALateRollbackTest {
-  private static final String TOPIC = "arrivals";
-  private static final Duration WHILE = Duration.ofSeconds(3);
 
-  private final SimCluster cluster = new SimCluster(new World(3), 3, 1, StorageSettings.TINY);
-  private final SimBroker witness = cluster.leaderFor(TOPIC);
-  private final SimBroker restored = cluster.othersThan(witness).getFirst();
-  private final SimBroker bystander = cluster.othersThan(witness).getLast();
+  private final LateRollback rollback = new LateRollback(3);
+  private final SimCluster cluster = rollback.cluster;
 
   AfterALateRollbackTest() {
     cluster.createTopic(TOPIC);
@@ -51,7 +41,7 @@ class AfterALateRollbackTest {
 
   @Test
   void theyAreKeptThroughSplitsAndRestartsUntilTheyAreDiscarded() {
-    takeBack(() -> createWith("d1"), () -> createWith("d2"));
+    rollback.takeBackAndCatch(() -> createWith("d1"), () -> createWith("d2"));
     cluster.await(cluster.admin().splitAllVnodes());
     cluster.brokers().forEach(SimBroker::restart);
     cluster.runFor(Duration.ofMinutes(1));
@@ -63,14 +53,14 @@ class AfterALateRollbackTest {
     assertThat(cluster.readValues("departures", Start.EARLIEST)).containsExactly("d2");
 
     cluster.await(cluster.admin().discardOrphans(tail));
-    witness.restart();
+    rollback.witness.restart();
     cluster.runFor(Duration.ofMinutes(1));
     assertThat(status().orphanedTails()).isEmpty();
   }
 
   @Test
   void theyDoNotDisplaceATopicOfTheSameNameWhenTheVnodeIsRecovered() {
-    takeBack(
+    rollback.takeBackAndCatch(
         () -> {
           cluster.createTopic("raises-the-layout-version");
           createWith("d1");
@@ -81,17 +71,9 @@ class AfterALateRollbackTest {
     cluster.addBroker();
     cluster.runFor(Duration.ofSeconds(30));
     TopicId live = cluster.describe("departures").id();
-    restored.machine().kill();
-    bystander.machine().kill();
-    VnodeId vnode =
-        cluster
-            .awaitStatus(status -> !status.view().vnodesWithoutMajority().isEmpty())
-            .view()
-            .vnodesWithoutMajority()
-            .getFirst();
-
-    VnodeRecoveries recoveries = cluster.admin().vnodeRecoveries();
-    cluster.await(recoveries.carryOut(cluster.await(recoveries.plan(vnode))));
+    rollback.restored.machine().kill();
+    rollback.bystander.machine().kill();
+    rollback.recover();
 
     assertThat(cluster.describe("departures").id()).isEqualTo(live);
     assertThat(status().orphanedTails()).isNotEmpty();
@@ -102,10 +84,10 @@ class AfterALateRollbackTest {
     takeBack(
         () -> {
           for (int leaders = 0; leaders < 4; leaders++) {
-            witness.restart();
+            rollback.witness.restart();
             cluster.runFor(WHILE);
             cluster.publish(TOPIC, "a-expires");
-            roll(TOPIC);
+            rollback.roll(TOPIC);
           }
           cluster.await(
               cluster
@@ -119,7 +101,7 @@ class AfterALateRollbackTest {
 
   @Test
   void aTopicWhoseDeletionWasTakenBackIsServedWithoutAnyOneBroker() {
-    roll(TOPIC);
+    rollback.roll(TOPIC);
     cluster.awaitStatus(status -> status.underReplicated() == 0);
     takeBack(
         () -> {
@@ -127,9 +109,9 @@ class AfterALateRollbackTest {
           cluster.runFor(WHILE);
         });
 
-    witness.restart();
+    rollback.witness.restart();
     cluster.awaitStatus(status -> status.underReplicated() == 0);
-    restored.machine().kill();
+    rollback.restored.machine().kill();
     cluster.publish(TOPIC, "a3");
 
     assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1", "a2", "a3");
@@ -147,7 +129,8 @@ class AfterALateRollbackTest {
   void laterRecordsAreKeptThoughASplitWasTakenBack() {
     List<String> topics = List.of("t0", "t1", "t2", "t3");
     topics.forEach(cluster::createTopic);
-    takeBack(this::splitVnode, () -> topics.forEach(topic -> cluster.publish(topic, "a2")));
+    rollback.takeBackAndCatch(
+        this::splitVnode, () -> topics.forEach(topic -> cluster.publish(topic, "a2")));
 
     for (String topic : topics) {
       assertThat(cluster.readValues(topic, Start.EARLIEST))
@@ -160,7 +143,8 @@ class AfterALateRollbackTest {
   void thatSplitCanBeMadeAgain() {
     List<String> topics = List.of("t0", "t1", "t2", "t3");
     topics.forEach(cluster::createTopic);
-    takeBack(this::splitVnode, () -> topics.forEach(topic -> cluster.publish(topic, "a2")));
+    rollback.takeBackAndCatch(
+        this::splitVnode, () -> topics.forEach(topic -> cluster.publish(topic, "a2")));
 
     splitVnode();
 
@@ -175,7 +159,7 @@ class AfterALateRollbackTest {
     for (String topic : topics) {
       cluster.createTopic(topic, TopicSettings.DEFAULT.withRetention(180_000, 0));
       cluster.publish(topic, "a1");
-      roll(topic);
+      rollback.roll(topic);
     }
     takeBack(this::splitVnode);
     for (String topic : topics) {
@@ -200,32 +184,10 @@ class AfterALateRollbackTest {
   }
 
   private void takeBack(Runnable firstHistory) {
-    takeBack(firstHistory, () -> cluster.publish(TOPIC, "a2"));
-  }
-
-  private void takeBack(Runnable firstHistory, Runnable secondHistory) {
-    bystander.machine().kill();
-    cluster.runFor(WHILE);
-    Drive.Copy backup = restored.machine().drive().copy();
-    firstHistory.run();
-    witness.machine().kill();
-    restored.machine().drive().restore(backup);
-    restored.start();
-    bystander.start();
-    cluster.runFor(WHILE);
-    secondHistory.run();
-    witness.start();
-    cluster.runFor(Duration.ofMinutes(1));
+    rollback.takeBackAndCatch(firstHistory, () -> cluster.publish(TOPIC, "a2"));
   }
 
   private ClusterStatus status() {
     return cluster.awaitStatus(ClusterStatus::isServing);
-  }
-
-  private void roll(String topic) {
-    var segment = cluster.describe(topic).ranges().getFirst().id();
-    cluster.await(
-        RawClient.posingAsBroker(cluster)
-            .send(cluster.leaderFor(topic), new TopicRequest.Roll(new TopicName(topic), segment)));
   }
 }

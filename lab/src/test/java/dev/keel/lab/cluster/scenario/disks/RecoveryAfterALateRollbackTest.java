@@ -1,37 +1,26 @@
 package dev.keel.lab.cluster.scenario.disks;
 
+import static dev.keel.lab.cluster.scenario.disks.LateRollback.TOPIC;
+import static dev.keel.lab.cluster.scenario.disks.LateRollback.WHILE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.Start;
 import dev.keel.client.internal.admin.ClusterStatus;
-import dev.keel.client.internal.admin.VnodeRecoveries;
 import dev.keel.common.TopicSettings;
-import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.lab.cluster.scenario.fixture.RawClient;
-import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.topic.TopicName;
-import dev.keel.protocol.wire.TopicRequest;
-import dev.keel.simulator.Drive;
-import dev.keel.simulator.World;
-import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** Long after a late rollback, a vnode is recovered from its witness, which has both histories. */
 class RecoveryAfterALateRollbackTest {
-  private static final String TOPIC = "arrivals";
-  private static final Duration WHILE = Duration.ofSeconds(3);
 
-  private final SimCluster cluster = new SimCluster(new World(3), 3, 1, StorageSettings.TINY);
-  private final SimBroker witness = cluster.leaderFor(TOPIC);
-  private final SimBroker restored = cluster.othersThan(witness).getFirst();
-  private final SimBroker bystander = cluster.othersThan(witness).getLast();
+  private final LateRollback rollback = new LateRollback(3);
+  private final SimCluster cluster = rollback.cluster;
 
   RecoveryAfterALateRollbackTest() {
     cluster.createTopic(TOPIC);
     cluster.publish(TOPIC, "a1");
-    roll();
+    rollback.roll(TOPIC);
   }
 
   @Test
@@ -50,13 +39,13 @@ class RecoveryAfterALateRollbackTest {
     takeBack(
         () -> {
           for (int leaders = 0; leaders < 4; leaders++) {
-            witness.restart();
+            rollback.witness.restart();
             cluster.runFor(WHILE);
-            roll();
+            rollback.roll(TOPIC);
             cluster.publish(TOPIC, "a-taken-back");
           }
         });
-    roll();
+    rollback.roll(TOPIC);
     cluster.publish(TOPIC, "a3");
 
     recover();
@@ -68,41 +57,16 @@ class RecoveryAfterALateRollbackTest {
   }
 
   private void takeBack(Runnable firstHistory) {
-    bystander.machine().kill();
-    cluster.runFor(WHILE);
-    Drive.Copy backup = restored.machine().drive().copy();
-    firstHistory.run();
-    witness.machine().kill();
-    restored.machine().drive().restore(backup);
-    restored.start();
-    bystander.start();
-    cluster.runFor(WHILE);
-    cluster.publish(TOPIC, "a2");
-    witness.start();
-    cluster.runFor(Duration.ofMinutes(1));
-    cluster.awaitStatus(status -> status.underReplicated() == 0);
+    rollback.takeBackAndCatch(firstHistory, () -> cluster.publish(TOPIC, "a2"));
+    rollback.awaitRepair();
   }
 
   private void recover() {
     cluster.addBroker();
     cluster.addBroker();
     cluster.runFor(Duration.ofSeconds(30));
-    restored.machine().kill();
-    bystander.machine().kill();
-    VnodeId vnode =
-        cluster
-            .awaitStatus(status -> !status.view().vnodesWithoutMajority().isEmpty())
-            .view()
-            .vnodesWithoutMajority()
-            .getFirst();
-    VnodeRecoveries recoveries = cluster.admin().vnodeRecoveries();
-    cluster.await(recoveries.carryOut(cluster.await(recoveries.plan(vnode))));
-  }
-
-  private void roll() {
-    var segment = cluster.describe(TOPIC).ranges().getFirst().id();
-    cluster.await(
-        RawClient.posingAsBroker(cluster)
-            .send(cluster.leaderFor(TOPIC), new TopicRequest.Roll(new TopicName(TOPIC), segment)));
+    rollback.restored.machine().kill();
+    rollback.bystander.machine().kill();
+    rollback.recover();
   }
 }
