@@ -136,7 +136,7 @@ final class RequestFuzzer implements Fuzzer {
               0));
       values.learn(
           new TopicRequest.FindResent(
-              topic.name(), topic.id(), Map.of(name, 1L), StepFunction.ZERO, Long.MAX_VALUE));
+              topic.name(), topic.id(), Map.of(name, 1L), StepFunction.ZERO, Long.MAX_VALUE, null));
     }
 
     /** Publishes, polls and commits, whatever fails, so that there are valid requests to alter. */

@@ -296,6 +296,8 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
    *
    * @param lastSequences the number of each {@link Batch#sender}'s last record in the tail
    * @param untilMillis the search of a range ends at a later timestamp
+   * @param tail the tail's segment, if the search began at the tail's position. It is refused if
+   *     that position may lie beyond the resends
    */
   @Tag(290)
   record FindResent(
@@ -303,7 +305,8 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
       TopicId id,
       Map<ProducerId, Long> lastSequences,
       StepFunction from,
-      long untilMillis)
+      long untilMillis,
+      @Nullable SegmentId tail)
       implements TopicRequest<FindResent.Page> {
     /**
      * One step of the search.

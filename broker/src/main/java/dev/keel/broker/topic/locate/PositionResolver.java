@@ -17,6 +17,7 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.Lag;
 import dev.keel.protocol.topic.ResolvedStart;
 import dev.keel.protocol.topic.SegmentLocation;
@@ -158,11 +159,7 @@ public final class PositionResolver {
       done.fail(DecodedCursor.foreignTo(topic.name()));
       return;
     }
-    // A topic whose skips have all expired would find nothing there, and not refuse.
-    if (topic.ranges().stream()
-        .anyMatch(
-            range ->
-                inSegment(range, request.from()).highest() > range.segment().positionLimit())) {
+    if (mayBeOfAnotherHistory(topic, request)) {
       done.fail(DecodedCursor.TAKEN_BACK);
       return;
     }
@@ -184,6 +181,21 @@ public final class PositionResolver {
                         })
                     .complete(topic.locations(from)));
     bounded.complete(DecodedCursor.bounded(request.from()).map(topic::skipMissing));
+  }
+
+  /** The cases that the topic's skips do not show. */
+  private boolean mayBeOfAnotherHistory(Topic topic, FindResent request) {
+    SegmentId tail = request.tail();
+    // A recovery jumps over the positions of every history, and keeps no skip that would tell.
+    if (tail != null
+        && tail.number() < context.topics().counterFloor()
+        && context.topics().sealed(tail) == null) {
+      return true;
+    }
+    // A topic whose skips have all expired would find nothing there, and not refuse.
+    return topic.ranges().stream()
+        .anyMatch(
+            range -> inSegment(range, request.from()).highest() > range.segment().positionLimit());
   }
 
   private void searchForResent(

@@ -105,7 +105,8 @@ final class ResentRecordSearch {
   }
 
   private void search(TopicId topic) {
-    searchFrom(topic, topic.equals(tail.segment().topic()) ? tail.from() : 0);
+    readsEarlierRecords = !topic.equals(tail.segment().topic());
+    searchFrom(topic, readsEarlierRecords ? 0 : tail.from());
   }
 
   private void searchFrom(TopicId topic, long from) {
@@ -127,7 +128,13 @@ final class ResentRecordSearch {
     long span = named.isEmpty() ? SPAN_MILLIS : NAMED_SPAN_MILLIS;
     long untilMillis = Math.min(firstMillis, Long.MAX_VALUE - span) + span;
     session.call(
-        new FindResent(tail.topic(), topic, lastSequences, from, untilMillis),
+        new FindResent(
+            tail.topic(),
+            topic,
+            lastSequences,
+            from,
+            untilMillis,
+            readsEarlierRecords ? null : tail.segment()),
         Callback.of(
             page -> {
               page.batches().forEach(this::noteResends);

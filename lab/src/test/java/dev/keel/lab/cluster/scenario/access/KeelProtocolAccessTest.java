@@ -195,7 +195,7 @@ class KeelProtocolAccessTest {
         row(new TopicRequest.SkipMissing(TOPIC, StepFunction.ZERO), topic(CONSUME)),
         row(new TopicRequest.CheckAcknowledged(TOPIC, NO_TOPIC, StepFunction.ZERO), topic(CONSUME)),
         row(
-            new TopicRequest.FindResent(TOPIC, NO_TOPIC, Map.of(), StepFunction.ZERO, 0),
+            new TopicRequest.FindResent(TOPIC, NO_TOPIC, Map.of(), StepFunction.ZERO, 0, null),
             topic(CONSUME)),
         row(new TopicRequest.ReadOrphans(tail, 0), topic(CONSUME)),
         row(new TopicRequest.DescribeTopic(TOPIC), topic(DESCRIBE)),

@@ -73,7 +73,8 @@ class SearchForResentTest {
   }
 
   private FindResent search() {
-    return new FindResent(topic.name(), topic.id(), producers, StepFunction.ZERO, Long.MAX_VALUE);
+    return new FindResent(
+        topic.name(), topic.id(), producers, StepFunction.ZERO, Long.MAX_VALUE, null);
   }
 
   private void note(Frame frame) {
