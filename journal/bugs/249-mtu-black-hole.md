@@ -22,4 +22,4 @@ The padding is 1,500 bytes. So a path between hosts with jumbo frames that carri
 **Test:** `MtuBlackHoleTest`, and `WatcherTest.soIsOneThatGoesDeaf`.
 
 **Cost:** a new field in `Hello`, `Welcome`, `Ping` and `GossipMessage`. A broker sends and receives about 60 kB a second more, at any size of cluster, and 3 kB for each dial to another, as does a client that dials again after a silence. Such a broker is lost after `--lost-after`, like any that is cut off. A cluster whose links all drop full packets no longer forms.
-A client behind a hole of its own takes 5 s, and not 2, to get over a short outage. On links of under 1 Mbit/s the padding stalls the brokers, which is bug 287.
+A client behind a hole of its own takes 5 s, and not 2, to get over a short outage. On links of under 1 Mbit/s the padding stalled the brokers, which was [bug 287](287-padding-congests-a-narrow-link.md).

@@ -1,5 +1,6 @@
 package dev.keel.runtime.rpc;
 
+import dev.keel.common.Bytes;
 import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Broker;
@@ -13,6 +14,7 @@ import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
 import dev.keel.runtime.Timer;
 import dev.keel.runtime.liveness.ConnectionTimeouts;
+import dev.keel.runtime.liveness.MtuProbe;
 import dev.keel.runtime.liveness.PoolSlowness;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -177,6 +179,12 @@ public final class ConnectionPool {
   public boolean mayAnswer(Address address) {
     PeerConnection connection = byAddress.get(address);
     return connection != null && connection.hasSocket();
+  }
+
+  /** The padding for a probe of that address, which {@link MtuProbe} rations. */
+  public Bytes padProbe(Address address) {
+    PeerConnection connection = byAddress.get(address);
+    return connection == null ? MtuProbe.PADDING : connection.padProbe();
   }
 
   public boolean isUp(DiskId peer) {

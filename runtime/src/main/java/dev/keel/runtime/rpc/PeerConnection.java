@@ -107,7 +107,7 @@ final class PeerConnection implements Connection.Handler {
     this.calls = new PendingCalls(shared.timeouts());
     this.detector = new FailureDetector(shared.timeouts());
     this.backoff = new DialBackoff(shared.timeouts());
-    this.mtu = new MtuProbe(shared.timeouts(), shared.self() != null);
+    this.mtu = new MtuProbe(shared.timeouts(), detector, shared.self() != null);
     dial();
   }
 
@@ -206,6 +206,10 @@ final class PeerConnection implements Connection.Handler {
     }
   }
 
+  Bytes padProbe() {
+    return mtu.padProbe(now);
+  }
+
   void hurryIfDown() {
     if (state == State.DOWN) {
       backoff.hurry();
@@ -259,7 +263,7 @@ final class PeerConnection implements Connection.Handler {
     if (dialled != null) {
       socket = shared.network().connect(shared.loop(), dialled, shared.plane(), this);
       FlushWatermark seen = shared.seenBoots().at(peer, dialled);
-      Bytes pad = detector.hasJustGivenUp() ? MtuProbe.PADDING : mtu.padHello(now);
+      Bytes pad = mtu.padHello(now);
       send(new Frame.Hello(shared.self(), peer, VersionRange.PROTOCOL, shared.secret(), seen, pad));
     }
     if (state != State.DOWN) {

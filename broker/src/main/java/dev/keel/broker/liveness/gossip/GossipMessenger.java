@@ -18,7 +18,6 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.protocol.wire.GossipMessage;
-import dev.keel.runtime.liveness.MtuProbe;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -68,9 +67,9 @@ public final class GossipMessenger {
     ping(peer, Bytes.EMPTY, patience, reached, late);
   }
 
-  /** A ping that is answered only if the path carries full packets, both ways. */
+  /** A ping that also tests whether the path carries full packets, both ways. */
   void probe(Broker peer, Duration patience, Consumer<Boolean> reached) {
-    ping(peer, MtuProbe.PADDING, patience, reached, () -> {});
+    ping(peer, calls.padProbe(peer.address()), patience, reached, () -> {});
   }
 
   private void ping(

@@ -1,5 +1,6 @@
 package dev.keel.broker.liveness.gossip;
 
+import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.result.Callback;
@@ -27,6 +28,10 @@ public final class TimedCalls {
   /** A wait that doubles with the pool's timeouts, at most so many times. */
   Duration stretch(Duration patience, int mostDoublings) {
     return patience.multipliedBy(1L << Math.min(mostDoublings, connections.timeoutDoublings()));
+  }
+
+  Bytes padProbe(Address address) {
+    return connections.padProbe(address);
   }
 
   public <R> void call(Address address, Request<R> request, Duration patience, Callback<R> done) {
