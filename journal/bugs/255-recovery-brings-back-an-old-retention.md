@@ -7,8 +7,9 @@
 **Cause:** only the active segments' descriptors got new settings. A segment that is sealed empty is deleted with its descriptor, and its successor has none until it has records.
 
 **Fix:** the replicas of the 16 newest sealed segments store them too (`SettingsSpread`). Retention deletes those last. Describing each empty segment's successor would have cost every failover three more requests for each idle range.
-A broker that is down at the change still misses it, and so do all if the vnode's leader fails right after the commit: [the guarantees](../../docs/guarantees-in-detail.md#after-a-vnodes-recovery) except a change that no surviving replica heard of.
+A broker that is down at the change still misses it, and so do all if the vnode's leader fails right after the commit. No recovery can rule that out, so it pauses the retention of each topic that has one.
+The status names those topics until `keel topic resume-retention` confirms them, or a change replaces each of their limits. The settings stay as they were found, so an application that creates its topics at each start goes on working.
 
-**Test:** `RetentionAfterRecoveryTest.aLongerRetentionOutlivesTheEmptySegmentThatHeardOfIt`.
+**Test:** `RetentionAfterRecoveryTest.aLongerRetentionOutlivesTheEmptySegmentThatHeardOfIt`, and `PausedRetentionTest`.
 
-**Cost:** a new request between brokers, `StoreSettings`, sent about 48 times for a change of settings.
+**Cost:** a recovery takes the operator one more step, and the disks fill until then. Protocol: `StoreSettings`, sent about 48 times for a change of settings; `ResumeRetention`; and a field each in a topic's description and a vnode's status. Format: a command, and an item in snapshots.

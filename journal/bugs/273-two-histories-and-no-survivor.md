@@ -9,7 +9,7 @@
 **Fix:** a descriptor has the term of the entry that opened its segment, and Raft keeps the history with the later term. So a recovery follows the predecessors back from the segments of the latest term, and what it bypasses stays an orphaned tail (`Lineage`).
 It orders settings by their term, and then by their version. Both terms are replicated state, since a deposed leader's own term may be older than the state that it describes.
 
-**Open:** if no surviving copy is of a segment that the live history opened, or has settings that it changed, then the other history's settings and segments still win. A shorter retention among them deletes records.
+**Open:** if no surviving copy is of a segment that the live history opened, or has settings that it changed, then the other history's settings and segments still win.
 The copies then look exactly as if only the witness had heard of a real change, so no rule of the recovery can help. The witness's descriptors would have to be corrected when the rollback is caught; that was not tried.
 By reading, a survivor that has not yet heard of the rollback also keeps its sealed segments, and its settings if their version is the higher.
 

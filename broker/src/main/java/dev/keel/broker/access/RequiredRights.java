@@ -126,6 +126,7 @@ final class RequiredRights {
       case TopicRequest.CountDeletions beforeCreation -> Requirement.of(on(topic, ADMIN));
       case TopicRequest.CreateTopic create -> administer(topic, "create");
       case TopicRequest.AlterTopic alter -> administer(topic, "set " + alter.settings() + " on");
+      case TopicRequest.ResumeRetention resume -> administer(topic, "resume the retention of");
       case TopicRequest.DeleteTopic delete -> administer(topic, "delete");
       case TopicRequest.Split split -> administer(topic, "split a range of");
       case TopicRequest.Merge merge -> administer(topic, "merge two ranges of");

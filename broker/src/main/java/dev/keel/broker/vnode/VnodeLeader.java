@@ -258,7 +258,11 @@ final class VnodeLeader {
         whole,
         topicLeader.offlineTopics(),
         topicLeader.suspectOrphans(),
-        topicLeader.segmentsToDrain());
+        topicLeader.segmentsToDrain(),
+        topics.all().stream()
+            .filter(Topic::isRetentionPaused)
+            .map(topic -> topic.name().value())
+            .toList());
   }
 
   private <R> void read(Callback<R> done, Supplier<R> answer) {

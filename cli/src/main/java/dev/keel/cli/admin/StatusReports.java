@@ -149,7 +149,25 @@ final class StatusReports {
           replica(placement.writer(), view),
           commas(placement.followers().stream().map(disk -> replica(disk, view))));
     }
-    return facts + "\n" + ranges + offlineAdvice(topic, view);
+    return facts + "\n" + ranges + offlineAdvice(topic, view) + retentionAdvice(topic);
+  }
+
+  static String retentions(List<TopicDescription> topics) {
+    TextTable table = new TextTable().row("TOPIC", "RETENTION", "RETENTION SIZE");
+    for (TopicDescription topic : topics) {
+      table.row(
+          topic.name(),
+          limit(HumanUnit.MILLIS, topic.settings().retentionMillis()),
+          limit(HumanUnit.BYTES, topic.settings().retentionBytes()));
+    }
+    return table.toString();
+  }
+
+  private static String retentionAdvice(TopicDescription topic) {
+    return topic.retentionPaused()
+        ? "\nRetention is paused, since a recovery may have brought back an old one. If it is right: keel topic resume-retention "
+            + topic.name()
+        : "";
   }
 
   static String revival(RevivalJson revival) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -108,6 +109,29 @@ public final class TopicCommands {
         "Acknowledged records that only the lost replicas had will be lost: add --accept-loss if those brokers are off for good.");
     RevivalJson revival = RevivalJson.of(server.ask(admin -> admin.reviveTopic(topic.value())));
     output.print(revival, StatusReports.revival(revival));
+  }
+
+  @Command(
+      name = "resume-retention",
+      description = "Confirm the retention that a recovery has paused. With no topic, list them.",
+      footer = "  keel topic resume-retention arrivals")
+  void resumeRetention(
+      @Parameters(paramLabel = "TOPIC", arity = "0..*") @Nullable List<TopicName> topics,
+      // Saves naming thousands of topics, which is no gain to measure. Off, since an old retention
+      // deletes records. Give it once the list is right
+      // (journal/bugs/255-recovery-brings-back-an-old-retention.md).
+      @Option(names = "--all", description = "Confirm that of every such topic.") boolean all) {
+    ArgumentConverters.require(topics == null || !all, "Name topics or give --all, and not both.");
+    try (InternalClient client = server.connect()) {
+      var command = new PausedRetentionCommand(client.clusterAdmin(), output);
+      if (topics != null) {
+        command.resume(topics.stream().map(TopicName::value).toList());
+      } else if (all) {
+        command.resume(command.pausedTopics());
+      } else {
+        command.list();
+      }
+    }
   }
 
   private void show(Function<ClusterAdmin, CompletableFuture<TopicDescription>> request) {

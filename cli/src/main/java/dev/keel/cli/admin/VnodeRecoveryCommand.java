@@ -24,6 +24,7 @@ final class VnodeRecoveryCommand {
       Groups go back to the cursors that the last replica has, and their members must join again.
       A group that it lacks begins again at the start that it joins with.
       Recent changes of settings, topics with no records, and producers' names may be lost, and a recent deletion undone.
+      So retention is paused, and deletes nothing until you have checked it: see `keel topic resume-retention`.
       Where records may be missing, readers and groups are told POSSIBLE_GAP, and must skip to go on: `keel group skip` does it for a group.""";
 
   private final VnodeRecoveries recoveries;

@@ -71,6 +71,10 @@ final class ClusterDiagnosis {
           "Records that may have been acknowledged are in orphaned tails, which no reader gets.",
           "Republish them, and then discard them: see keel orphans --help.");
     }
+    addFor(
+        "Topics whose retention is paused after a recovery, and deletes nothing",
+        status.pausedRetention(),
+        "It may be an old one. Check it, and confirm it before the disks fill: see keel topic resume-retention.");
   }
 
   private void checkZones() {

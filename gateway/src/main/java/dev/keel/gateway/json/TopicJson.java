@@ -21,7 +21,8 @@ public record TopicJson(
     List<Range> ranges,
     List<OfflineJson> offline,
     int sealedSegments,
-    long sealedBytes) {
+    long sealedBytes,
+    boolean retentionPaused) {
 
   /**
    * A range and its active segment.
@@ -64,6 +65,7 @@ public record TopicJson(
                         range.keys().toString(), ClusterJson.namesOf(range.survivors(), view)))
             .toList(),
         topic.sealedSegments(),
-        topic.sealedBytes());
+        topic.sealedBytes(),
+        topic.retentionPaused());
   }
 }

@@ -551,7 +551,7 @@ components:
 
     Topic:
       type: object
-      required: [name, id, minRanges, retentionMs, retentionBytes, segmentBytes, segmentMs, ranges, offline, sealedSegments, sealedBytes]
+      required: [name, id, minRanges, retentionMs, retentionBytes, segmentBytes, segmentMs, ranges, offline, sealedSegments, sealedBytes, retentionPaused]
       properties:
         name: {type: string}
         id: {type: string}
@@ -564,6 +564,7 @@ components:
         offline: {type: array, items: {$ref: "#/components/schemas/OfflineRange"}}
         sealedSegments: {type: integer}
         sealedBytes: {$ref: "#/components/schemas/Count"}
+        retentionPaused: {type: boolean, description: "After a vnode's recovery, retention deletes nothing until an operator has confirmed it."}
     Range:
       type: object
       description: A range and its active segment. A broker whose disk has left the roster is left out.

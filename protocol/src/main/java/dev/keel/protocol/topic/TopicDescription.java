@@ -14,6 +14,8 @@ import java.util.List;
  * @param layoutVersion rises with each split and merge
  * @param ranges the active segment of each range, in the order of their keys
  * @param splits how many there have been in the topic's life
+ * @param retentionPaused whether it deletes nothing until an operator confirms what a recovery
+ *     found
  */
 public record TopicDescription(
     TopicName name,
@@ -25,7 +27,8 @@ public record TopicDescription(
     int sealedSegments,
     long sealedBytes,
     long splits,
-    List<OfflineRange> offline) {
+    List<OfflineRange> offline,
+    boolean retentionPaused) {
   public KeyRange rangeOf(Bytes key) {
     long hash = KeyRange.hash(key);
     return ranges.stream()

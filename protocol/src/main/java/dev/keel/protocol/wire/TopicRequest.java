@@ -74,6 +74,11 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   record AlterTopic(TopicName topic, TopicId id, long settingsVersion, TopicSettings settings)
       implements TopicRequest<TopicDescription> {}
 
+  /** Confirms the retention that a recovery found, if the settings are still of this version. */
+  @Tag(255)
+  record ResumeRetention(TopicName topic, TopicId id, long settingsVersion)
+      implements TopicRequest<Done> {}
+
   /** Succeeds too if the topic of this identity is gone already. */
   @Tag(204)
   record DeleteTopic(TopicName topic, TopicId id) implements TopicRequest<Done> {}

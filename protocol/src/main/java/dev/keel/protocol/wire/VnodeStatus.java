@@ -16,6 +16,7 @@ import java.util.Map;
  * @param offlineTopics those with a range that has lost a majority of its replicas
  * @param orphanedTails those that may have been acknowledged
  * @param segmentsToDrain for each draining disk that is still needed, by how many segments
+ * @param pausedRetention the topics whose retention awaits an operator, after a recovery
  */
 public record VnodeStatus(
     LeaderHint leader,
@@ -27,4 +28,5 @@ public record VnodeStatus(
     boolean votersCaughtUp,
     List<String> offlineTopics,
     List<OrphanedTail> orphanedTails,
-    Map<DiskId, Integer> segmentsToDrain) {}
+    Map<DiskId, Integer> segmentsToDrain,
+    List<String> pausedRetention) {}

@@ -276,6 +276,7 @@ public final class TopicLeader {
           count.replyTo(done).ok(new CountDeletions.Count(context.topics().deleted().count()));
       case CreateTopic create -> create(create, create.replyTo(done));
       case AlterTopic alter -> alter(alter, alter.replyTo(done));
+      case TopicRequest.ResumeRetention resume -> retention.resume(resume, resume.replyTo(done));
       case DeleteTopic delete -> delete(delete, delete.replyTo(done));
       case DescribeTopic describe -> describe(describe.topic(), describe.replyTo(done));
       case Split split -> split(split, split.replyTo(done));

@@ -11,10 +11,12 @@ import dev.keel.broker.topic.state.SealedSegment;
 import dev.keel.broker.topic.state.SealedSegmentIndex;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.common.Done;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.wire.TopicRequest;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -46,6 +48,15 @@ public final class RetentionEnforcer {
     this.opener = opener;
     this.sealer = sealer;
     this.expiries = new ExpiryQueue(context);
+  }
+
+  public void resume(TopicRequest.ResumeRetention request, Callback<Done> done) {
+    context
+        .leadership()
+        .propose(
+            new TopicCommand.ResumeRetention(
+                request.topic(), request.id(), request.settingsVersion()),
+            done);
   }
 
   public void runRound() {
@@ -102,7 +113,8 @@ public final class RetentionEnforcer {
 
   private void expire(long now) {
     for (Topic topic : context.topics().all()) {
-      if (limitsAge(topic) || topic.settings().retentionBytes() != TopicSettings.UNLIMITED) {
+      if (!topic.isRetentionPaused()
+          && (limitsAge(topic) || topic.settings().retentionBytes() != TopicSettings.UNLIMITED)) {
         expiries.add(
             topic,
             limit -> {

@@ -32,7 +32,6 @@ import dev.keel.protocol.topic.TopicName;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -41,7 +40,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +68,7 @@ public final class Topic {
   private Floor floor;
   private long splits;
   private boolean mustBeDeleted;
+  private boolean retentionPaused;
   private @Nullable String owner;
 
   Topic(TopicSnapshotItem.TopicHeader topicHeader, MetadataSettings packing) {
@@ -110,6 +109,19 @@ public final class Topic {
 
   public long settingsVersion() {
     return settingsVersion;
+  }
+
+  /** Whether retention deletes nothing, since a recovery may have brought back an old one. */
+  public boolean isRetentionPaused() {
+    return retentionPaused;
+  }
+
+  void pauseRetention() {
+    retentionPaused = keepsALimit(settings);
+  }
+
+  void resumeRetention() {
+    retentionPaused = false;
   }
 
   /** That of the last entry which changed its settings or opened a segment. */
@@ -275,7 +287,8 @@ public final class Topic {
         sealedSegments.count(),
         sealedSegments.bytes(),
         splits,
-        Stream.concat(offline.stream(), lostSegments.stream()).toList());
+        Stream.concat(offline.stream(), lostSegments.stream()).toList(),
+        retentionPaused);
   }
 
   /**
@@ -294,33 +307,7 @@ public final class Topic {
     if (refusal != null) {
       return Result.failed(refusal);
     }
-    // An active segment is served by its writer alone, and a sealed one by any replica.
-    record Next(Segment segment, long end, List<DiskId> sources) {}
-    Map<Next, StepFunction.Builder> keys = new LinkedHashMap<>();
-    Function<Next, StepFunction.Builder> keysOf =
-        next -> keys.computeIfAbsent(next, unused -> new StepFunction.Builder());
-    for (NextSegmentSearch.Found found : sealedSegments.next(from)) {
-      long low = found.from();
-      long high = found.to();
-      SealedSegment next = found.next();
-      if (next != null) {
-        keysOf.apply(new Next(next.segment(), next.end(), next.replicas())).add(low, high, 0);
-        continue;
-      }
-      for (ActiveRange range : rangesOver(low, high)) {
-        keysOf
-            .apply(new Next(range.segment(), SegmentLocation.OPEN, List.of(range.writer())))
-            .add(Math.max(low, range.keys().from()), Math.min(high, range.keys().to()), 0);
-      }
-    }
-
-    List<SegmentLocation> locations = new ArrayList<>();
-    keys.forEach(
-        (next, steps) ->
-            locations.add(
-                SegmentLocation.of(
-                    next.segment(), next.end(), new KeySet(steps.build()), next.sources())));
-    return Result.ok(locations);
+    return Result.ok(NextLocations.of(this, from));
   }
 
   Result<Done> skipFor(GroupName group) {
@@ -339,8 +326,17 @@ public final class Topic {
 
   void alter(TopicSettings changed, Term now) {
     term = now;
+    retentionPaused &= keepsALimit(changed);
     settings = changed;
     settingsVersion++;
+  }
+
+  /** A limit that a change leaves as it is has not been chosen again. */
+  private boolean keepsALimit(TopicSettings changed) {
+    long millis = changed.retentionMillis();
+    long bytes = changed.retentionBytes();
+    return (millis != TopicSettings.UNLIMITED && millis == settings.retentionMillis())
+        || (bytes != TopicSettings.UNLIMITED && bytes == settings.retentionBytes());
   }
 
   void put(ActiveRange range) {
@@ -391,6 +387,8 @@ public final class Topic {
     nextNumber = Math.max(nextNumber, counterFloor);
     settingsVersion = Math.max(settingsVersion, counterFloor);
     layoutVersion = version;
+    // Only lost replicas may have heard of a longer one, or a rollback may have taken this back.
+    pauseRetention();
     // The seals that opened them may never have been committed.
     ranges.values().forEach(range -> skipped.dropEndingAt(range.segment().start()));
     ranges.clear();
@@ -491,6 +489,9 @@ public final class Topic {
     }
     skipped.forEach(skip -> out.accept(new TopicSnapshotItem.Skipped(skip)));
     skippedNumbers.forEach(skip -> out.accept(new TopicSnapshotItem.Unnumbered(skip)));
+    if (retentionPaused) {
+      out.accept(new TopicSnapshotItem.RetentionPaused());
+    }
     if (mustBeDeleted) {
       out.accept(new TopicSnapshotItem.MustBeDeleted());
     }

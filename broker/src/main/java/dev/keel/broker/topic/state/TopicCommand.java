@@ -54,6 +54,10 @@ public sealed interface TopicCommand {
   record Alter(TopicName topic, TopicId id, long settingsVersion, TopicSettings settings)
       implements TopicCommand {}
 
+  @Tag(255)
+  record ResumeRetention(TopicName topic, TopicId id, long settingsVersion)
+      implements TopicCommand {}
+
   /** Records that these segments, the active ones within the plan's keys, are being sealed. */
   @Tag(3)
   record BeginSeal(TopicName topic, List<SegmentId> segments, SealPlan plan)

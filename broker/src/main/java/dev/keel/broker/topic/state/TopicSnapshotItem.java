@@ -80,6 +80,9 @@ public sealed interface TopicSnapshotItem {
   @Tag(10)
   record MustBeDeleted() implements TopicSnapshotItem {}
 
+  @Tag(255)
+  record RetentionPaused() implements TopicSnapshotItem {}
+
   /** The owner of the access token that made the topic. */
   @Tag(35)
   record Owned(String owner) implements TopicSnapshotItem {}

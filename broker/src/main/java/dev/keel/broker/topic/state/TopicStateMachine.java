@@ -42,6 +42,11 @@ public final class TopicStateMachine {
   private static final Result<Done> STALE_COMMAND =
       Result.refused(ErrorCode.MOVED, "The topic has changed meanwhile.");
 
+  private static final Result<Done> SETTINGS_CHANGED =
+      Result.refused(
+          ErrorCode.CONFLICT,
+          "Others are changing the topic's settings: look at them, and try again.");
+
   /** Bounds the heap that a vnode's topics take, beside their producers and sealed segments. */
   private static final int MAX_RANGES = 30_000;
 
@@ -202,7 +207,13 @@ public final class TopicStateMachine {
     return switch (command) {
       case TopicCommand.Create create -> create(create);
       case TopicCommand.Alter alter ->
-          find(alter.topic(), alter.id()).then(topic -> alter(topic, alter));
+          withSettingsOf(
+              alter.topic(),
+              alter.id(),
+              alter.settingsVersion(),
+              topic -> topic.alter(alter.settings(), term));
+      case TopicCommand.ResumeRetention(var name, var id, long version) ->
+          withSettingsOf(name, id, version, Topic::resumeRetention);
       case TopicCommand.BeginSeal begin ->
           find(begin.topic()).then(topic -> beginSeal(topic, begin));
       case TopicCommand.FinishSeal finish ->
@@ -313,14 +324,17 @@ public final class TopicStateMachine {
     replicaTasks.deleteTopic(topic.id(), topic.disks());
   }
 
-  private Result<Done> alter(Topic topic, TopicCommand.Alter alter) {
-    if (topic.settingsVersion() != alter.settingsVersion()) {
-      return Result.refused(
-          ErrorCode.CONFLICT,
-          "Others are changing the topic's settings: look at them, and try again.");
-    }
-    topic.alter(alter.settings(), term);
-    return APPLIED;
+  private Result<Done> withSettingsOf(
+      TopicName name, TopicId id, long version, Consumer<Topic> change) {
+    return find(name, id)
+        .then(
+            topic -> {
+              if (topic.settingsVersion() != version) {
+                return SETTINGS_CHANGED;
+              }
+              change.accept(topic);
+              return APPLIED;
+            });
   }
 
   private boolean hasRoomForRanges(@Nullable String owner, int more) {
@@ -484,6 +498,7 @@ public final class TopicStateMachine {
   private Result<Done> expire(TopicCommand.Expire expire) {
     Topic topic = find(expire.topic());
     if (topic == null
+        || topic.isRetentionPaused()
         || !topic.settings().equals(expire.settings())
         || topic.boundaries().size() != expire.boundaries()) {
       return STALE_COMMAND;
@@ -599,6 +614,7 @@ public final class TopicStateMachine {
       case TopicSnapshotItem.InexactFloor(var floor) -> lastRestored().restore(floor);
       case TopicSnapshotItem.Skipped(var skip) -> lastRestored().skipped().add(skip);
       case TopicSnapshotItem.Unnumbered(var skip) -> lastRestored().skippedNumbers().add(skip);
+      case TopicSnapshotItem.RetentionPaused() -> lastRestored().pauseRetention();
       case TopicSnapshotItem.MustBeDeleted() -> lastRestored().markForDeletion();
       case TopicSnapshotItem.Owned(String owner) -> lastRestored().chargeTo(owner);
       case TopicSnapshotItem.Tail(PossibleTail tail) -> tails.put(tail);

@@ -45,6 +45,11 @@ public record ClusterStatus(ClusterView view, @Nullable RootStatus root, List<Vn
     return vnodes.stream().flatMap(vnode -> vnode.offlineTopics().stream()).sorted().toList();
   }
 
+  /** The topics whose retention deletes nothing until {@link VnodeRecoveries#resumeRetention}. */
+  public List<String> pausedRetention() {
+    return vnodes.stream().flatMap(vnode -> vnode.pausedRetention().stream()).sorted().toList();
+  }
+
   /** Records beyond sealed ends that may have been acknowledged, in the vnodes that answered. */
   public List<OrphanedTail> orphanedTails() {
     return vnodes.stream().flatMap(vnode -> vnode.orphanedTails().stream()).toList();

@@ -1,13 +1,16 @@
 package dev.keel.client.internal.admin;
 
 import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cluster.VnodeRecoveryPlan;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.wire.Request;
+import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.protocol.wire.VnodeStatus;
 import java.time.Duration;
@@ -43,6 +46,12 @@ public final class VnodeRecoveries {
                 new Request.RecoverVnode(plan.vnodes().getFirst(), plan),
                 done.delegateFailure(
                     ordered -> Gather.all(plan.vnodes(), this::awaitServing, done))));
+  }
+
+  /** Confirms the retention that a recovery found. It is refused if the settings have changed. */
+  public CompletableFuture<Done> resumeRetention(TopicDescription seen) {
+    var request = new TopicRequest.ResumeRetention(seen.name(), seen.id(), seen.settingsVersion());
+    return session.submit(done -> session.call(request, done));
   }
 
   private void askRoot(Request.RecoverVnode request, Callback<VnodeRecoveryPlan> done) {

@@ -97,6 +97,7 @@ class LostDisksIT {
   @Test
   void lostVnodes() {
     operator.run("topic create arrivals");
+    operator.run("topic create tides --retention 7d");
     operator.publish("arrivals", "a1");
     operator.publish("arrivals", "a2");
     assertThat(operator.run("consume arrivals --group billing --max 1").lines())
@@ -118,6 +119,10 @@ class LostDisksIT {
     assertThat(plan.stderr()).contains("--accept-loss");
     assertThat(operator.run("cluster recover vnodes --accept-loss").stdout())
         .contains("Recovered 64 vnodes.");
+    operator.awaitOutput("cluster status", "keel topic resume-retention");
+    assertThat(operator.run("topic describe tides").stdout()).contains("Retention is paused");
+    operator.awaitOutput("topic resume-retention", "tides");
+    operator.awaitOutput("topic resume-retention --all", "Resumed the retention of 1 topic.");
 
     operator.awaitHealth();
     operator.publish("arrivals", "a3");

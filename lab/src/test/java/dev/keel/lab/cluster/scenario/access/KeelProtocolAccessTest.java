@@ -203,6 +203,7 @@ class KeelProtocolAccessTest {
         row(new TopicRequest.MeasureActivity(TOPIC, 60_000), topic(DESCRIBE)),
         row(new TopicRequest.CountDeletions(TOPIC), topic(ADMIN)),
         row(new TopicRequest.CreateTopic(TOPIC, TopicSettings.DEFAULT, 0), topic(ADMIN)),
+        row(new TopicRequest.ResumeRetention(TOPIC, NO_TOPIC, 0), topic(ADMIN)),
         row(new TopicRequest.AlterTopic(TOPIC, NO_TOPIC, 0, TopicSettings.DEFAULT), topic(ADMIN)),
         row(new TopicRequest.DeleteTopic(TOPIC, NO_TOPIC), topic(ADMIN)),
         row(new TopicRequest.Split(TOPIC, NO_TOPIC, 0, KeyRange.ALL), topic(ADMIN)),

@@ -95,6 +95,7 @@ class RetentionAfterRecoveryTest {
   private void loseAndRecover(boolean survivor) {
     vnode.lose(survivor ? vnode.doomed : vnode.replicas());
     vnode.recover();
+    cluster.await(vnode.recoveries().resumeRetention(cluster.describe(TOPIC)));
   }
 
   private void publishKilobytes(String key, int count) {
