@@ -21,8 +21,8 @@ a ReadIndex round (`RevivalCheck`). The question goes out beside the exchange of
 
 Asking the vnode before every acknowledgment would have put a Raft leader on the path of every record.
 
-**Limit:** the suspended brokers must not be a quorum of the roster that they last knew, as three of five are. The others can then go on only if an operator replaces them, on the word that they are off.
-When they wake they see just what a majority sees in a partition, where it must serve. A record that was already past the gate at the suspension may be acknowledged after it: it is one of those that the revival gave up.
+Suspended brokers that are a quorum of the roster that they last knew, as three of five are, are [290](290-replaced-majority.md).
+A record that was already past the gate at the suspension may be acknowledged after it: it is one of those that the revival gave up.
 Until the writer has the map, a stream with a permit may also still get such records, which no other member gets.
 
 **Test:** `StaleWriterTest`, with 9 and 12 brokers, and `LostWriterFenceTest`.

@@ -20,7 +20,9 @@ Three cases were left at first. In the worst, a missed broker passed its check w
 - A broker with no working cluster asks a stranger for its root every 5 s. It stops if that root has a majority, and has never had a disk of its own roster (`RestoredRootCheck`). That covers a move to new machines, and the empty brokers that took a missed one's map.
 - A disk stops if a later map has no record of it, whatever the era. The root registers no such disk, and no newcomer whose map is later than its own, or has such a disk.
 
-Two limits cannot be removed. If half of the later cluster is missed, or a broker of the copies' roster is never stopped, nothing tells a copy from one disk that has been rolled back, and it is set aside. And a missed broker that never meets a restored one cannot know.
+A missed broker that is on a copy's own roster, and that serves when the copy starts, still has it set aside. That is no bug. The disks and messages are just those of one broker's restore, which must be set aside.
+The copy has served nobody, its files are only renamed, and the restore can be repeated (`MissedBrokersTest.aCopyThatMissedBrokersSetAsideCostsNothing`). One that served while that broker was down is [109](109-rollback-without-a-witness.md).
+Later brokers that are never stopped were [289](289-missed-brokers-use-the-copies.md), and a majority of them is [290](290-replaced-majority.md).
 
 **Test:** `RestoreAfterReplacementsTest`. None of its tests loses 512 disks.
 

@@ -225,6 +225,8 @@ final class ControlPlane implements RpcHandler {
   public <R> void handle(ServerConnection caller, Request<R> request, Callback<R> done) {
     if (wouldProveAMajorityToFenced(caller.broker(), request)) {
       done.fail(Failure.FENCED);
+    } else if (view != null && Strangers.isRefused(view.map(), caller.broker(), request)) {
+      done.fail(Failure.STRANGER);
     } else {
       admit(caller, request, caller::tell, done);
     }

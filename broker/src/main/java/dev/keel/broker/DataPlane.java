@@ -234,7 +234,9 @@ final class DataPlane implements RpcHandler {
   @Override
   public <R> void handle(ServerConnection caller, Request<R> request, Callback<R> reply) {
     Callback<R> done = request instanceof Produce ? traffic.produce.time(loop, reply) : reply;
-    if (request instanceof Request.Echo echo) {
+    if (view != null && Strangers.isRefused(view.map(), caller.broker(), request)) {
+      done.fail(Failure.STRANGER);
+    } else if (request instanceof Request.Echo echo) {
       echo.replyTo(done).complete(quorumGate.answer(echo));
     } else if (request instanceof Request.EchoRow row) {
       quorumGate.answer(row, row.replyTo(done));
@@ -385,6 +387,8 @@ final class DataPlane implements RpcHandler {
       ServerConnection caller, DataRequest.Forward<R> forward, ClusterMap map, Callback<?> done) {
     if (map.fencedSince(forward.from()) > 0) {
       done.fail(Failure.FENCED);
+    } else if (map.isStranger(forward.from())) {
+      done.fail(Failure.STRANGER);
     } else if (forward.to().equals(identity.disk())) {
       handle(caller, forward.request(), forward.replyTo(done));
     } else {

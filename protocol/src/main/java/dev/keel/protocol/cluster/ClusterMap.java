@@ -200,6 +200,11 @@ public record ClusterMap(
     return roster.stream().map(Broker::disk).toList();
   }
 
+  /** Whether a caller has joined after this map, or in a history that a restore has ended. */
+  public boolean isStranger(@Nullable DiskId caller) {
+    return caller != null && !caller.equals(DiskId.NONE) && !hasRecordOf(caller);
+  }
+
   /** Whether a disk is in use, or among the last to have left the roster. */
   public boolean hasRecordOf(DiskId disk) {
     return broker(disk).isPresent()

@@ -7,6 +7,9 @@ import java.util.HexFormat;
  * belong to a disk, so a broker that comes back empty is a new member, with no votes and no copies.
  */
 public record DiskId(long value) implements Comparable<DiskId> {
+  /** Stands for a tool that makes brokers' requests, and has no data directory. */
+  public static final DiskId NONE = new DiskId(0);
+
   @Override
   public String toString() {
     return HexFormat.of().toHexDigits(value);

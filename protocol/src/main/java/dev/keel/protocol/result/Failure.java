@@ -32,6 +32,11 @@ public record Failure(
           ErrorCode.UNAVAILABLE,
           "A vnode has been recovered without the calling broker, which must register again.");
 
+  public static final Failure STRANGER =
+      refused(
+          ErrorCode.UNAVAILABLE,
+          "The calling broker is not in this one's map: it has just joined, or a restore has left it out.");
+
   public static Failure refused(ErrorCode code, String message) {
     return new Failure(code, Outcome.REFUSED, message, null);
   }

@@ -59,12 +59,12 @@ final class RestoredRootCheck {
       return;
     }
     boolean isMember = held.uses(members.self().disk());
-    if (isMember && witness.areMostWith(held, members::isUp)) {
+    if (isMember && hasWorkingCluster(held)) {
       return;
     }
     List<DiskId> strangers =
         members.up().stream()
-            .filter(disk -> !isMember || !held.uses(disk) || witness.isBehind(disk))
+            .filter(disk -> !isMember || !held.uses(disk) || seemsRestored(disk))
             .toList();
     if (!strangers.isEmpty()) {
       ask(
@@ -72,6 +72,17 @@ final class RestoredRootCheck {
           new ClusterRequest.View(),
           view -> askItsRoot(view, held));
     }
+  }
+
+  private boolean hasWorkingCluster(ClusterMap held) {
+    List<DiskId> root = held.root().disks();
+    return witness.areMostWith(held, disk -> members.isUp(disk) && !seemsRestored(disk))
+        && 2 * root.stream().filter(this::seemsRestored).count() < root.size();
+  }
+
+  /** A copy has no disk checked by a broker that is not on its roster. Only its epoch shows. */
+  private boolean seemsRestored(DiskId disk) {
+    return witness.isBehind(disk) || mapStore.peerEpochs().keepsAnotherMap(disk);
   }
 
   /** The stranger alone proves nothing, since it may just have been away. */

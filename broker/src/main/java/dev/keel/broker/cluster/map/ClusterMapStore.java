@@ -42,6 +42,7 @@ public final class ClusterMapStore {
   private final Loop loop;
   private final Loop diskLoop;
   private final List<Runnable> listeners = new ArrayList<>();
+  private final PeerEpochs peerEpochs;
   private @Nullable ClusterMap current;
   private @Nullable ClusterMap newest;
   private Era promised;
@@ -59,6 +60,7 @@ public final class ClusterMapStore {
     this.disk = disk;
     this.loop = loop;
     this.diskLoop = diskLoop;
+    this.peerEpochs = new PeerEpochs(loop);
     this.current = identity.map();
     this.newest = identity.map();
     this.self = identity.disk();
@@ -89,6 +91,17 @@ public final class ClusterMapStore {
         || (newest.id().equals(cluster)
             && newest.epoch() < epoch
             && !promised.isAfter(Era.of(epoch)));
+  }
+
+  public PeerEpochs peerEpochs() {
+    return peerEpochs;
+  }
+
+  /** Notes the epoch that a broker of this cluster has gossiped. */
+  public void hear(DiskId peer, long epoch) {
+    if (current != null) {
+      peerEpochs.hear(peer, epoch, current);
+    }
   }
 
   /** No map of an era before this one is adopted. */
@@ -209,6 +222,7 @@ public final class ClusterMapStore {
         () -> {
           if (map != null && !map.equals(current)) {
             current = map;
+            peerEpochs.onNewMap();
             listeners.forEach(Runnable::run);
           }
         });

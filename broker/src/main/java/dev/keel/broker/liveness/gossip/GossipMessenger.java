@@ -228,6 +228,7 @@ public final class GossipMessenger {
     if (Objects.equals(ours, theirs)) {
       messagesHeard += gossip.sender().disk().equals(members.self().broker().disk()) ? 0 : 1;
       members.meet(gossip.sender());
+      saved.hear(gossip.sender().disk(), gossip.epoch());
       gossip.memberStates().forEach(members::hear);
       if (isOnRoster(gossip.sender())) {
         gossip.leaders().forEach(members::hear);
