@@ -14,7 +14,7 @@ A row that is **not settled** has no verdict yet, and so no bug's number or mark
 | 5 | A sealed segment with no whole copy stops its keys' readers | fixed | 44: `revive` cuts it and records a gap (`LostSegments`); `SimulationTest` demands `majority_losses` of sealed segments |
 | 6 | A full disk frees nothing behind its sorter | fixed | 52: `FullDiskBehindTheSorterTest` |
 | 7 | An offline range stops groups, and its topic cannot be deleted | fixed | 45: `OfflineRangeAfterExclusionTest`, `DownFollowerTest`, `UnreadTopicTest` |
-| 8 | Frozen replicas acknowledge or deliver after a revival | fixed | 32 (`RevivedPermitTest`), 148 (`StaleWriterTest`, `LostWriterFenceTest`). Nothing can stop suspended brokers that are a quorum by themselves, and were all replaced |
+| 8 | Frozen replicas acknowledge or deliver after a revival | open | Fixed by 32 (`RevivedPermitTest`) and 148 (`StaleWriterTest`, `LostWriterFenceTest`). 290: nothing can stop suspended brokers that are a quorum by themselves, and were all replaced (`ReplacedMajorityTest`) |
 | 9 | In a large cluster, a paused broker of a minority takes records after 5 s | fixed | 75, 76 and 128 |
 | 10 | For its first seconds a minority with two replicas takes produces and commits | fixed | 83, at any size: `FreshMinorityTest`, `QuorumOfRowsTest` |
 | 11 | A drained broker's removal waits for an operator | fixed | 20: `ClearedTailTest`, `DismissedTailTest` |
@@ -38,6 +38,8 @@ A row that is **not settled** has no verdict yet, and so no bug's number or mark
 | 27 | A bad root or header condemns a sorted file; the scrub reads the page cache | fixed in part | 159: `DamagedIndexTest`; 160: `ScrubBeneathTheCacheTest`. An index page is still stored once (128 blocks), and a truncation takes both roots; either loses a record only if all three replicas are hit, and storage.md now says what a "place" is |
 | 27 | Damage to the journal or checkpoint that a start meets costs the disk | no bug | They hold votes and fences, so going on could break a promise. It counts as one lost disk, its files are kept, and it is rebuilt (`BrokerStartupTest`); two at once are 43 and 130 |
 | 28 | No reserve on a compressing file system | fixed | 100: `RealDiskTest.occupiedSpaceCannotBeCompressed` |
+| 28 | Metadata that grows on a full disk uses up the reserve | open | 291: `ExhaustedReserveTest.alsoAfterManyRestarts` |
+| 28 | A power cut brings back deleted files onto a full disk | no bug | Only the simulator lets files hold more than the device has: 259 |
 | 28 | No space at the fsync; a neighbour drains the reserve | no bug | After a failed fsync the file's contents are unknown, so only a stop is safe (`FailedWriteTest`). With no byte left writes wait, and go on with room (`FullDiskTest`, `CrashTest`) |
 | 29 | The heap grows for ever with sealed segments | fixed | 145: `HistoryBudgetTest`. Producers are refused first. The storage engine's own 5 MiB a year, and its quiet copies, were not examined |
 | 30 | Overload: 1,000 simulated brokers ran out of memory; a very slow disk recovers late | no bug | A queue is bounded in bytes, so it drains in bytes over the disk's speed, and the targets exclude overload. In `VerySlowDiskTest` the sends that fail get `OVERLOADED`, as O9 promises, and none that is refused is stored. The memory was one simulator's heap for all 1,000 brokers, with their clients and disks; that run was not repeated. Disks too slow to keep a leader are 213 |

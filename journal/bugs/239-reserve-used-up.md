@@ -15,7 +15,7 @@ The three seeds pass at their own commits, also when the fix is switched on only
 Of 154 fresh seeds from 7,000,000 that fill every disk with those settings, one failed, by [259](259-deleted-files-come-back-on-a-full-disk.md). With that fixed too, 121 from 7,100,000 with any settings passed.
 Three real brokers, each on a tmpfs of 900 MiB with 240,000 topics, were filled, killed and started, and a deletion freed its space in 3 s. The build without the fix passed that too, so the bug has been seen only at the simulator's sizes.
 
-The reserve is still an estimate. Metadata that grows by more than about half after something else has filled the device can exhaust it, and the broker then waits for space.
+The reserve is still an estimate. Metadata that grows by more than about half after something else has filled the device can exhaust it, which is [291](291-restarts-use-up-the-reserve.md).
 
 **Test:** `ExhaustedReserveTest`, now a scenario, demands that every broker can be emptied. `RaftLogIndexTest` has the order.
 

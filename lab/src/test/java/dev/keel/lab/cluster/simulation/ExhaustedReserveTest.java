@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.simulator.World;
+import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import dev.keel.storage.format.FileKind;
 import java.time.Duration;
@@ -28,6 +29,26 @@ class ExhaustedReserveTest {
     cluster.runFor(Duration.ofSeconds(30));
 
     assertThat(cluster.brokers()).filteredOn(ExhaustedReserveTest::holdsRecords).isEmpty();
+  }
+
+  /** Each restart seals a segment of every topic, and the neighbour never gives a byte back. */
+  @Test
+  @ExpectedToFail(bug = 291, with = "brokers that hold records")
+  void alsoAfterManyRestarts() {
+    var cluster = new SimCluster(new World(1), 4, 8, StorageSettings.SMALL);
+    new FullClusterCheck(cluster).run();
+    for (int i = 0; i < 16; i++) {
+      cluster.brokers().forEach(SimBroker::restart);
+      cluster.runFor(Duration.ofSeconds(20));
+    }
+
+    var unused = cluster.admin().deleteTopic(FullClusterCheck.LOAD);
+    cluster.runFor(Duration.ofSeconds(60));
+
+    assertThat(cluster.brokers())
+        .filteredOn(ExhaustedReserveTest::holdsRecords)
+        .as("brokers that hold records")
+        .isEmpty();
   }
 
   /** The seed that first showed it. Unlike the scenario, it checks the records and cursors too. */
