@@ -1,5 +1,7 @@
 package dev.keel.lab.cluster.traffic;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.client.ProducerOptions;
 import dev.keel.common.Bytes;
 import dev.keel.common.NewRecord;
@@ -96,7 +98,7 @@ public final class Traffic {
 
   private boolean mayMiss(Set<AppRecord> billed, AppRecord event) {
     String topic = event.key().topic();
-    return context.mix.topics().get(topic).retentionMillis()
+    return requireNonNull(context.mix.topics().get(topic)).retentionMillis()
             != TopicSettings.DEFAULT.retentionMillis()
         && billed.stream().anyMatch(other -> other.key().topic().equals(topic));
   }
