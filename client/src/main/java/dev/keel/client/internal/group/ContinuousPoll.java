@@ -50,7 +50,7 @@ final class ContinuousPoll implements CancellableCallback<Delivery> {
     Optional<Duration> wait;
     try {
       wait = requireNonNull(handler.apply(delivery));
-    } catch (RuntimeException | Error thrown) {
+    } catch (Throwable thrown) {
       completion.rethrow(thrown);
       return;
     }

@@ -16,6 +16,7 @@ import dev.keel.protocol.group.Member;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.GroupRequest;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -156,6 +157,25 @@ class ConsumerTest {
 
     assertThat(thrown.exceptionNow()).hasMessage("[a1]");
     assertThat(valuesOf(poll(member).records())).containsExactly("a2");
+  }
+
+  /** Kotlin and Scala allow that. */
+  @Test
+  void aFollowerThatThrowsACheckedExceptionFailsOnlyItself() {
+    var member = join(client, "arrivals");
+    var checked = new IOException();
+
+    var thrown = member.follow(1, Duration.ZERO, delivery -> throwUnchecked(checked));
+    cluster.runFor(A_WHILE);
+
+    assertThat(thrown.exceptionNow()).isSameAs(checked);
+    cluster.await(client.keel().producer().send("arrivals", "a", "a1"));
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T extends Throwable> Optional<Duration> throwUnchecked(Throwable thrown)
+      throws T {
+    throw (T) thrown;
   }
 
   @Test
