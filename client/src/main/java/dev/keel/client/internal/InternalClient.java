@@ -258,7 +258,7 @@ public final class InternalClient implements KeelClient {
   @Override
   public CompletableFuture<Done> shutDown() {
     // A subscription's last commit must come before the session has its member leave.
-    return stopSubscriptions().thenCompose(stopped -> session.shutDown());
+    return session.shutDownAfter(stopSubscriptions());
   }
 
   @Override

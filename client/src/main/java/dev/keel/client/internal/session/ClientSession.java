@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a client's producers, readers and consumers share: the loop, connections, request routing
  * and shutdown. Other threads may use only {@link #submit}, {@link #submitPoll}, {@link #execute}
- * and {@link #shutDown}; everything else belongs to the loop.
+ * and {@link #shutDownAfter}; everything else belongs to the loop.
  */
 public final class ClientSession {
   /** How long one request may take, retries included. */
@@ -222,20 +222,26 @@ public final class ClientSession {
     resources.remove(resource);
   }
 
-  public CompletableFuture<Done> shutDown() {
+  public CompletableFuture<Done> shutDownAfter(CompletableFuture<?> first) {
     execute(
         new CompletableFuture<>(),
         () -> {
           Timer limit = loop.schedule(REQUEST_TIMEOUT, this::abort);
-          Gather.each(
-              List.copyOf(resources),
-              Resource::finish,
-              results -> {
-                limit.cancel();
-                abort();
-              });
+          var unused =
+              first.whenComplete(
+                  (value, thrown) -> execute(new CompletableFuture<>(), () -> finish(limit)));
         });
     return closed.copy();
+  }
+
+  private void finish(Timer limit) {
+    Gather.each(
+        List.copyOf(resources),
+        Resource::finish,
+        results -> {
+          limit.cancel();
+          abort();
+        });
   }
 
   public void abort() {

@@ -263,6 +263,21 @@ class SubscriptionTest {
   }
 
   @Test
+  void inAnOutageAClientStillClosesWithinNineSeconds() {
+    cluster.publish("arrivals", "a1", "a2");
+    Subscriber subscription = subscribe(DEFAULT, taking(worker, Duration.ofSeconds(1)));
+    cluster.runUntil(() -> !attempts.isEmpty());
+    cluster.brokers().stream().limit(2).forEach(broker -> broker.machine().cutPower());
+    cluster.runFor(Duration.ofSeconds(2));
+
+    var closed = worker.keel().shutDown();
+    cluster.runFor(Duration.ofMillis(9_010));
+
+    assertThat(closed).isCompleted();
+    assertThat(subscription.ended()).isDone();
+  }
+
+  @Test
   void aStopThatOutlastsAHandlerLeavesItsRecordUncommitted() {
     cluster.publish("arrivals", "a1", "a2");
     Subscriber subscription = subscribe(DEFAULT, blockingOn("a1"));
