@@ -19,11 +19,14 @@ import org.jspecify.annotations.Nullable;
  * counts as a heartbeat: a frozen member must stop fetching, so that it loses its keys.
  */
 final class ConsumeResponder implements Responder<ConsumeRequest, keel.v1.Delivery> {
+  private final GroupCalls calls;
   private final FetchSession session;
   private final ByteQuota quota;
   private volatile @Nullable Cursor lastCursor;
+  private CompletableFuture<?> heartbeat = CompletableFuture.completedFuture(null);
 
   ConsumeResponder(GroupCalls calls, Principal caller) {
+    this.calls = calls;
     this.quota = caller.consumeQuota();
     this.session =
         calls.openFetchSession(
@@ -54,6 +57,17 @@ final class ConsumeResponder implements Responder<ConsumeRequest, keel.v1.Delive
               .setRevoking(delivery.revoking())
               .build();
         });
+  }
+
+  /** The fetch that follows reports whatever is wrong with the member. */
+  @Override
+  public void whileThrottled(ConsumeRequest request) {
+    if (heartbeat.isDone()) {
+      heartbeat =
+          CompletableFuture.completedFuture(request.getMember())
+              .thenApply(KeelService::memberOf)
+              .thenCompose(calls::heartbeat);
+    }
   }
 
   @Override

@@ -13,5 +13,8 @@ interface Responder<Q, R> {
     return ByteQuota.UNLIMITED;
   }
 
+  /** Called about twice a second while a request waits for the quota. */
+  default void whileThrottled(Q request) {}
+
   default void close() {}
 }

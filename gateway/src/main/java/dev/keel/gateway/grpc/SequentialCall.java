@@ -79,8 +79,9 @@ final class SequentialCall<Q extends Message, R extends Message> extends ServedC
       return;
     }
     if (request != null) {
-      if (!isThrottled(responder.quota())) {
-        respond(request);
+      Q next = request;
+      if (!isThrottled(responder.quota(), () -> responder.whileThrottled(next))) {
+        respond(next);
       }
     } else if (!hasNoMoreRequests()) {
       requestNext();

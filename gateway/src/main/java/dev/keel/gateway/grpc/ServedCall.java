@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * What every call has: its caller, its permit, the memory of its unread responses, and one ending.
  */
 abstract class ServedCall<R extends Message> extends ServerCall.Listener<byte[]> {
+  private static final long THROTTLE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   final CallResources resources;
   final Principal caller;
   private final ServerCall<byte[], R> call;
@@ -102,8 +104,13 @@ abstract class ServedCall<R extends Message> extends ServerCall.Listener<byte[]>
 
   /** Whether the caller is over its quota. If so, the call proceeds once that has ended. */
   final boolean isThrottled(ByteQuota quota) {
+    return isThrottled(quota, () -> {});
+  }
+
+  final boolean isThrottled(ByteQuota quota, Runnable meanwhile) {
     long delayNanos = quota.delayNanos(System.nanoTime());
     if (delayNanos > 0 && quotaTimer == null) {
+      meanwhile.run();
       quotaTimer =
           resources
               .thread()
@@ -112,7 +119,7 @@ abstract class ServedCall<R extends Message> extends ServerCall.Listener<byte[]>
                     quotaTimer = null;
                     proceed();
                   },
-                  delayNanos,
+                  Math.min(delayNanos, THROTTLE_TICK_NANOS),
                   TimeUnit.NANOSECONDS);
     }
     return delayNanos > 0;
