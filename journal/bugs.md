@@ -285,9 +285,14 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [282](bugs/282-new-client-among-dead-brokers.md) | A new client waited 3 s while three of nine brokers were down | fixed |
 | [283](bugs/283-inbound-hole-misses-two-seconds.md) | After the fix of 249, a link that dropped large packets inbound often cost about 3 s | fixed |
 | [284](bugs/284-second-recovery-cuts-adopted-segments.md) | A second recovery cut out segments that the first had adopted | fixed |
-| [286](bugs/286-republish-after-a-recovery.md) | After a late rollback and a vnode's recovery, `orphans republish` stores resent records twice | **open** |
-| [287](bugs/287-padding-congests-a-narrow-link.md) | The padding of pings stalls brokers on very narrow links | **open** |
+| [286](bugs/286-republish-after-a-recovery.md) | After a late rollback and a vnode's recovery, `orphans republish` stores resent records twice | fixed |
+| [287](bugs/287-padding-congests-a-narrow-link.md) | The padding of pings stalled brokers on very narrow links | fixed |
 | [288](bugs/288-recovery-loops-on-a-large-namesake.md) | A recovery began again for ever if a taken-back namesake had very many segments | fixed |
+| [292](bugs/292-missing-right-taken-for-an-outage.md) | Under a token without `describe:cluster`, the status reported a false outage | fixed |
+| [294](bugs/294-close-takes-97-seconds.md) | In an outage, a Java client with a subscription took 97 s to close | fixed |
+| [295](bugs/295-follow-handler-stops-the-client.md) | A checked exception from a `follow` handler stopped the whole Java client | fixed |
+| [296](bugs/296-quota-expels-a-grpc-member.md) | A gRPC member was expelled while its request waited for the token's quota | fixed |
+| [297](bugs/297-quota-fails-keel-consume.md) | Under a quota, `keel consume` failed on a healthy cluster | fixed |
 
 ## Before the numbered list
 

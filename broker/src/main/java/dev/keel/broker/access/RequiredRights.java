@@ -75,6 +75,7 @@ final class RequiredRights {
       case Notice.Watch watch -> ANY_TOKEN;
       case Notice.Deliver toClient -> BROKERS_ONLY;
       case Notice.End toClient -> BROKERS_ONLY;
+      case Notice.OverQuota toClient -> BROKERS_ONLY;
       case Notice.PeerStatus toClient -> BROKERS_ONLY;
       case Notice.AssignmentChanged toClient -> BROKERS_ONLY;
       case BetweenBrokers internal -> BROKERS_ONLY;
@@ -120,6 +121,7 @@ final class RequiredRights {
       case TopicRequest.CheckAcknowledged check -> Requirement.of(on(topic, CONSUME));
       case TopicRequest.FindResent find -> Requirement.of(on(topic, CONSUME));
       case TopicRequest.ReadOrphans read -> Requirement.of(on(topic, CONSUME));
+      case TopicRequest.ListOrphans list -> Requirement.of(on(topic, DESCRIBE));
       case TopicRequest.DescribeTopic describe -> Requirement.of(on(topic, DESCRIBE));
       case TopicRequest.MeasureLag measure -> Requirement.of(on(topic, DESCRIBE));
       case TopicRequest.MeasureActivity measure -> Requirement.of(on(topic, DESCRIBE));

@@ -30,6 +30,7 @@ final class ConnectionSubscriptions {
   private static final long MAX_TAIL_BYTES = 4 << 20;
   private static final int MIN_READ_BYTES = 32 << 10;
   private static final int MAX_BACKOFF_MILLIS = 128;
+  private static final Duration BETWEEN_EXPLANATIONS = Duration.ofSeconds(1);
 
   private final Loop loop;
   private final ServerConnection caller;
@@ -44,6 +45,7 @@ final class ConnectionSubscriptions {
   private long catchingUpBytes;
   private int backoffMillis;
   private boolean backingOff;
+  private long nextExplanationNanos;
 
   ConnectionSubscriptions(
       Loop loop,
@@ -56,6 +58,7 @@ final class ConnectionSubscriptions {
     this.caller = caller;
     this.budget = budget;
     this.quota = quota;
+    this.nextExplanationNanos = loop.nanoTime();
     budget.addConnections(1);
   }
 
@@ -167,7 +170,16 @@ final class ConnectionSubscriptions {
       queue.removeFirst().catchUpRead((int) Math.max(availableBytes, MIN_READ_BYTES));
       requestBudget();
     } else if (catchingUpBytes == 0 && !queue.isEmpty() && !backingOff) {
+      explainSilence();
       backOff();
+    }
+  }
+
+  /** Otherwise a client could not tell its quota from an outage. */
+  private void explainSilence() {
+    if (isOverQuota() && loop.nanoTime() - nextExplanationNanos >= 0) {
+      nextExplanationNanos = loop.nanoTime() + BETWEEN_EXPLANATIONS.toNanos();
+      send(new Notice.OverQuota());
     }
   }
 

@@ -10,10 +10,13 @@ import dev.keel.cli.terminal.SignalHandler;
 import dev.keel.client.Page;
 import dev.keel.client.Start;
 import dev.keel.client.internal.InternalClient;
+import dev.keel.client.internal.read.RecordStreams;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.record.Zstandard;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.topic.TopicName;
 import java.time.Duration;
 import java.util.List;
@@ -95,6 +98,9 @@ public final class ConsumeCommand implements Runnable {
     Deadline quiet = Deadline.after(idle);
     for (long left = max; left > 0 && !interrupt.isDone(); ) {
       Page page = poll(source, (int) Math.min(left, PAGE_RECORDS));
+      if (page == null) {
+        continue;
+      }
       if (!printer.print(page.records())) {
         return;
       }
@@ -108,12 +114,19 @@ public final class ConsumeCommand implements Runnable {
     }
   }
 
-  /** Retention may overtake a slow reader again and again, but each skip moves it forward. */
-  private Page poll(RecordSource source, int count) {
+  /**
+   * Null while the records wait for the token's quota. Retention may overtake a slow reader again
+   * and again, but each skip moves it forward.
+   */
+  private @Nullable Page poll(RecordSource source, int count) {
     while (true) {
       try {
         return source.poll(count, POLL_WAIT).join();
       } catch (CompletionException e) {
+        if (e.getCause() instanceof KeelException why
+            && Failure.of(why).equals(RecordStreams.OVER_QUOTA)) {
+          return null;
+        }
         boolean certain = ErrorReporter.is(e, ErrorCode.CURSOR_EXPIRED);
         if (!certain && !ErrorReporter.is(e, ErrorCode.POSSIBLE_GAP)) {
           throw e;

@@ -14,7 +14,6 @@ import dev.keel.client.ReadRecord;
 import dev.keel.client.Receipt;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.client.internal.admin.ClusterAdmin;
-import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.common.Bytes;
 import dev.keel.common.NewRecord;
 import dev.keel.protocol.segment.ProducerId;
@@ -178,12 +177,11 @@ public final class OrphanCommands {
   }
 
   private static List<OrphanedTail> find(ClusterAdmin admin, List<String> names) {
-    ClusterStatus status = admin.clusterStatus().join();
-    return names.stream().distinct().map(name -> find(status, name)).toList();
+    return names.stream().distinct().map(name -> find(admin, name)).toList();
   }
 
-  private static OrphanedTail find(ClusterStatus status, String name) {
-    return status.orphanedTails().stream()
+  private static OrphanedTail find(ClusterAdmin admin, String name) {
+    return admin.listOrphans(name.split("/", 2)[0]).join().stream()
         .filter(tail -> tail.name().equals(name))
         .findFirst()
         .orElseThrow(

@@ -63,6 +63,16 @@ public final class Gather {
     return values;
   }
 
+  /** The same. But a token's missing right is not silence, so that fails the whole. */
+  public static <T> Result<List<T>> valuesUnlessDenied(List<Result<T>> results) {
+    for (Result<T> result : results) {
+      if (result instanceof Result.Failed<T>(var failure) && failure.isAccessDenied()) {
+        return Result.failed(failure);
+      }
+    }
+    return Result.ok(values(results));
+  }
+
   /** Tries {@code operation} on one item after another until it succeeds. There must be an item. */
   public static <I, T> void first(
       List<I> items, BiConsumer<I, Callback<T>> operation, Callback<T> done) {

@@ -119,4 +119,8 @@ public sealed interface Notice extends Frame {
   /** The stream is over: without a failure, because the segment has no more to give. */
   @Tag(30)
   record End(long stream, @Nullable Failure failure) implements Notice {}
+
+  /** Sent once a second, while the connection's deliveries wait for its token's quota. */
+  @Tag(31)
+  record OverQuota() implements Notice {}
 }

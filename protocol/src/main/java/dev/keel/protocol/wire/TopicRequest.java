@@ -337,6 +337,11 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
     }
   }
 
+  @Tag(218)
+  record ListOrphans(TopicName topic) implements TopicRequest<ListOrphans.Tails> {
+    public record Tails(List<OrphanedTail> tails) {}
+  }
+
   /** Succeeds too if the tail is gone already. */
   @Tag(215)
   record DiscardOrphans(OrphanedTail tail) implements TopicRequest<Done> {

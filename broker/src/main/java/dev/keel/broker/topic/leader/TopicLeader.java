@@ -293,6 +293,7 @@ public final class TopicLeader {
           followerReplacement.chooseReplacement(replaceFollower, replaceFollower.replyTo(done));
       case TopicRequest.ConfirmActive ask ->
           revival.confirmActive(ask.segment(), ask.replyTo(done));
+      case TopicRequest.ListOrphans list -> list.replyTo(done).ok(orphans.list(list.topic()));
       case ReadOrphans read -> orphans.read(read, read.replyTo(done));
       case TopicRequest.FindResent find ->
           withTopic(

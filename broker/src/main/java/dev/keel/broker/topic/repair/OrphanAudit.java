@@ -19,10 +19,12 @@ import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.OrphanedTail;
+import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.ClusterRequest.GetWatermarks;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.DataRequest.CheckWatermarks;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
+import dev.keel.protocol.wire.TopicRequest.ListOrphans;
 import dev.keel.protocol.wire.TopicRequest.ReadOrphans;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -86,6 +88,13 @@ public final class OrphanAudit {
 
   public void runRound() {
     context.topics().tails().holders().stream().filter(context::isUsable).forEach(this::audit);
+  }
+
+  public ListOrphans.Tails list(TopicName topic) {
+    return new ListOrphans.Tails(
+        context.topics().orphanedTails().stream()
+            .filter(tail -> tail.topic().equals(topic))
+            .toList());
   }
 
   /** Gives no batch if the holder's copy is damaged there, which no retry would change. */

@@ -110,7 +110,10 @@ public final class BrokerDrains {
         map.ring().vnodes(),
         (vnode, inspected) ->
             session.router().call(new VnodeRequest.Inspect(vnode.id()), INSPECT_TIMEOUT, inspected),
-        answers -> done.ok(progress(name, disk, map, Gather.values(answers))));
+        answers ->
+            done.complete(
+                Gather.valuesUnlessDenied(answers)
+                    .map(vnodes -> progress(name, disk, map, vnodes))));
   }
 
   private static DrainProgress progress(

@@ -342,6 +342,12 @@ public final class ClusterAdmin {
     return session.submit(done -> session.call(new TopicRequest.DiscardOrphans(tail), done));
   }
 
+  public CompletableFuture<List<OrphanedTail>> listOrphans(String topic) {
+    var request = new TopicRequest.ListOrphans(new TopicName(topic));
+    return session.submit(
+        done -> session.call(request, done.delegateFailure(found -> done.ok(found.tails()))));
+  }
+
   public CompletableFuture<List<String>> listTopics() {
     return session.submit(topicNames::list);
   }

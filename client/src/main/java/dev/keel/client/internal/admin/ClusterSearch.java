@@ -70,11 +70,14 @@ public final class ClusterSearch {
                                   TIMEOUT,
                                   found),
                           results ->
-                              done.ok(
-                                  merge(
-                                      query,
-                                      Gather.values(results).stream().map(toPage).toList(),
-                                      results.size())));
+                              done.complete(
+                                  Gather.valuesUnlessDenied(results)
+                                      .map(
+                                          pages ->
+                                              merge(
+                                                  query,
+                                                  pages.stream().map(toPage).toList(),
+                                                  results.size()))));
                     })));
   }
 

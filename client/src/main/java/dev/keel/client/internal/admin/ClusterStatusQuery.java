@@ -29,7 +29,7 @@ final class ClusterStatusQuery {
   private final ClusterView view;
   private final Callback<ClusterStatus> done;
   private @Nullable RootStatus root;
-  private List<VnodeStatus> vnodes = List.of();
+  private Result<List<VnodeStatus>> answers = Result.ok(List.of());
   private int partsAwaited = 2;
 
   ClusterStatusQuery(ClientSession session, ClusterView view, Callback<ClusterStatus> done) {
@@ -44,7 +44,7 @@ final class ClusterStatusQuery {
     Gather.<Vnode, VnodeStatus>each(
         view.map().ring().vnodes(),
         (vnode, inspected) -> router.call(new VnodeRequest.Inspect(vnode.id()), TIMEOUT, inspected),
-        results -> vnodesAnswered(Gather.values(results)));
+        results -> vnodesAnswered(Gather.valuesUnlessDenied(results)));
   }
 
   private void rootAnswered(Result<RootStatus> result) {
@@ -52,31 +52,35 @@ final class ClusterStatusQuery {
     partAnswered();
   }
 
-  private void vnodesAnswered(List<VnodeStatus> answers) {
-    vnodes = answers;
+  private void vnodesAnswered(Result<List<VnodeStatus>> result) {
+    answers = result;
     partAnswered();
   }
 
   private void partAnswered() {
-    if (--partsAwaited > 0) {
-      return;
+    if (--partsAwaited == 0) {
+      done.<List<VnodeStatus>>delegateFailure(this::report).complete(answers);
     }
+  }
+
+  private void report(List<VnodeStatus> vnodes) {
     Optional<DiskId> acrossPartition =
         vnodes.stream()
             .map(vnode -> vnode.leader().leader())
             .filter(leader -> !view.isUp(leader))
             .findFirst();
     if (view.inMinority() && acrossPartition.isPresent()) {
-      session.freshViewFrom(acrossPartition.get(), done.delegateFailure(this::reportSideOf));
+      session.freshViewFrom(
+          acrossPartition.get(), done.delegateFailure(side -> reportSideOf(side, vnodes)));
     } else {
-      reportSideOf(view);
+      reportSideOf(view, vnodes);
     }
   }
 
   /**
    * A leader that the view's broker cannot reach is on the other side, so its answer is left out.
    */
-  private void reportSideOf(ClusterView side) {
+  private void reportSideOf(ClusterView side, List<VnodeStatus> vnodes) {
     done.ok(
         new ClusterStatus(
             side,

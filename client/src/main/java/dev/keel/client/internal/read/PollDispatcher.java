@@ -310,7 +310,7 @@ public final class PollDispatcher {
             && hasAdvancedInPoll())) {
       handOut(poll, hasRecords ? poll.max() : 0);
     } else if (poll.isOverdue(now)) {
-      answer(poll, Result.failed(RecordStream.SOURCE_UNREACHABLE));
+      answer(poll, Result.failed(streams.explainSilence()));
     } else {
       deadlineTimer.fireBy(poll.nextDeadlineNanos(now));
     }

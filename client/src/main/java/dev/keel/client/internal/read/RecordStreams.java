@@ -3,10 +3,12 @@ package dev.keel.client.internal.read;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.runtime.rpc.ConnectionPool;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -16,7 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's open {@link RecordStream}s, by stream number. It routes incoming batches to them. */
 public final class RecordStreams implements ConnectionPool.Listener {
+  /** Why a first poll got nothing, if that was no outage. */
+  public static final Failure OVER_QUOTA =
+      Failure.refused(
+          ErrorCode.UNAVAILABLE,
+          "The records are waiting for the access token's quota: poll again.");
+
   private static final int SHARED_BYTES = 128 << 20;
+  private static final Duration OVER_QUOTA_HOLDS = Duration.ofSeconds(3);
 
   private final ClientSession session;
   private final ReadAhead.Shared readAhead = new ReadAhead.Shared();
@@ -26,9 +35,11 @@ public final class RecordStreams implements ConnectionPool.Listener {
 
   private int count;
   private long lastNumber;
+  private long overQuotaUntilNanos;
 
   public RecordStreams(ClientSession session) {
     this.session = session;
+    this.overQuotaUntilNanos = session.loop().nanoTime();
     session.connections().listen(this);
   }
 
@@ -39,6 +50,12 @@ public final class RecordStreams implements ConnectionPool.Listener {
 
   ReadAhead.Shared readAhead() {
     return readAhead;
+  }
+
+  Failure explainSilence() {
+    return session.loop().nanoTime() - overQuotaUntilNanos < 0
+        ? OVER_QUOTA
+        : RecordStream.SOURCE_UNREACHABLE;
   }
 
   long add(RecordStream recordStream) {
@@ -72,6 +89,8 @@ public final class RecordStreams implements ConnectionPool.Listener {
         }
         ifOpen(stream, recordStream -> recordStream.end(failure));
       }
+      case Notice.OverQuota() ->
+          overQuotaUntilNanos = session.loop().nanoTime() + OVER_QUOTA_HOLDS.toNanos();
       default -> {}
     }
   }

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.cli.terminal.Deadline;
 import dev.keel.cli.terminal.TokenFile;
 import dev.keel.client.ClientOptions;
+import dev.keel.client.Producer;
 import dev.keel.client.internal.InternalClient;
+import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
+import dev.keel.common.NewRecord;
 import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
 import dev.keel.lab.cluster.process.fixture.Sandbox;
 import dev.keel.lab.cluster.process.fixture.TestProcess;
@@ -43,6 +46,20 @@ final class TokenCluster implements AutoCloseable {
 
   Sandbox sandbox() {
     return sandbox;
+  }
+
+  String servers() {
+    return brokers.servers();
+  }
+
+  /** Random bytes, which do not compress. */
+  void fill(String topic, int records, int bytesEach) {
+    Producer producer = client.producer();
+    for (int i = 0; i < records; i++) {
+      byte[] noise = new byte[bytesEach];
+      new SecureRandom().nextBytes(noise);
+      producer.send(topic, new NewRecord(Bytes.utf8("a"), Bytes.wrap(noise), Map.of())).join();
+    }
   }
 
   String http() {

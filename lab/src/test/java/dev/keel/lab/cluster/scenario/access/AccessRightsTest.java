@@ -114,6 +114,33 @@ class AccessRightsTest {
   }
 
   @Test
+  void aMissingRightIsNotTakenForAnOutage() {
+    ClusterAdmin admin = secured.clientWith(billing).clusterAdmin();
+    var everything = new SearchQuery("", SortKey.FIRST, 10).within(List.of(NamePattern.ALL));
+
+    assertThat(cluster.awaitFailure(admin.clusterStatus()).code()).isEqualTo(ErrorCode.FORBIDDEN);
+    assertThat(
+            cluster
+                .awaitFailure(admin.search().groups(everything, new TopicName("payroll")))
+                .code())
+        .isEqualTo(ErrorCode.FORBIDDEN);
+    assertThat(cluster.await(admin.listOrphans(OURS.value()))).isEmpty();
+  }
+
+  @Test
+  void norIsAQuota() {
+    for (int i = 0; i < 100; i++) {
+      var record = new NewRecord(Bytes.utf8("a"), noise(20_000), Map.of());
+      cluster.await(cluster.client().producer().send("payroll", record));
+    }
+    String secret = secured.create("slow", List.of(AccessRule.parse("consume:topic:*")), 1_000);
+    Reader reader = cluster.await(secured.clientWith(secret).read("payroll", Start.EARLIEST));
+    assertThat(cluster.await(reader.poll(100, WAIT)).records()).isNotEmpty();
+
+    assertThat(cluster.awaitFailure(reader.poll(100, WAIT)).message()).contains("quota");
+  }
+
+  @Test
   void aTokenOfAnotherClusterIsNamedAsTheProblem() {
     String foreign = AccessSecret.generate(1_000, cluster.world().random()).reveal();
 

@@ -76,6 +76,7 @@ class KeelProtocolAccessTest {
           Notice.Cancel.class,
           Notice.Deliver.class,
           Notice.End.class,
+          Notice.OverQuota.class,
           Notice.PeerStatus.class,
           Notice.AssignmentChanged.class);
 
@@ -136,6 +137,7 @@ class KeelProtocolAccessTest {
             new Notice.Cancel(1),
             new Notice.Grant(1, 1 << 20),
             new Notice.End(1, null),
+            new Notice.OverQuota(),
             new Notice.Deliver(1, List.of(), 0, true),
             new Notice.PeerStatus(watch.broker(), false),
             new Notice.AssignmentChanged(MEMBER_REF, null))) {
@@ -211,6 +213,7 @@ class KeelProtocolAccessTest {
         row(new TopicRequest.Revive(TOPIC, NO_TOPIC, List.of()), topic(ADMIN)),
         row(new TopicRequest.SkipForGroup(TOPIC, GROUP), topic(ADMIN)),
         row(new TopicRequest.FenceResends(tail, List.of(), 0, 0), topic(ADMIN)),
+        row(new TopicRequest.ListOrphans(tail.topic()), topic(DESCRIBE)),
         row(new TopicRequest.DiscardOrphans(tail), topic(ADMIN)),
         row(
             new GroupRequest.Join(GROUP, 2, List.of(TOPIC), StartPosition.EARLIEST),
