@@ -11,4 +11,4 @@
 **Test:** `RecutResendTest.itGoesOnBeyondNumbersThatItNeverSent`, and `butAGapThatWasFilledDoesNotCountTowardsTheNext`.
 
 **Cost:** sends fail for that minute. Four of four producers with one sender then went on.
-**With eight senders on one `SyncProducer`, six of six still stopped.** That is [279](279-sarama-hangs-at-a-failed-batch.md), which is open.
+With eight senders on one `SyncProducer`, six of six still stopped. That was [279](279-sarama-hangs-at-a-failed-batch.md), since whose fix Sarama 1.22 does not wait that minute.

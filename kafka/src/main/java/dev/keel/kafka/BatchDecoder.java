@@ -127,6 +127,7 @@ final class BatchDecoder {
     return new DecodedBatch(
         batch.producerId(),
         batch.producerEpoch(),
+        batch.partitionLeaderEpoch(),
         batch.baseSequence(),
         decoded,
         fingerprints,

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 record DecodedBatch(
     long producerId,
     short epoch,
+    int leaderEpoch,
     int baseSequence,
     List<NewRecord> records,
     List<Long> fingerprints,

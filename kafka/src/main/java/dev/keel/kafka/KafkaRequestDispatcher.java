@@ -96,7 +96,8 @@ final class KafkaRequestDispatcher {
   private CompletableFuture<? extends ApiMessage> answer(
       AbstractRequest request, String clientId, KafkaExchange exchange) {
     return switch (request) {
-      case ProduceRequest produce -> produces.produce(produce.data(), sasl.caller(), exchange);
+      case ProduceRequest produce ->
+          produces.produce(produce.data(), produce.version(), sasl.caller(), exchange);
       case MetadataRequest topics -> metadata.describe(topics, clientId, sasl.caller(), exchange);
       case SaslHandshakeRequest handshake ->
           CompletableFuture.completedFuture(sasl.handshake(handshake, exchange));

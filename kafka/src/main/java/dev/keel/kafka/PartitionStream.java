@@ -99,8 +99,12 @@ final class PartitionStream {
     this.writers = new WriterCheck(context, topic);
   }
 
-  /** Stores the batch, but does not begin before {@code turn} has completed. */
-  Progress store(DecodedBatch batch, CompletableFuture<?> turn) {
+  /**
+   * Stores the batch, but does not begin before {@code turn} has completed.
+   *
+   * @param gapIsFinal whether the producer is done with all the numbers before this batch
+   */
+  Progress store(DecodedBatch batch, boolean gapIsFinal, CompletableFuture<?> turn) {
     boolean followsLast = batch.firstNumber() == nextArrival;
     nextArrival = batch.lastNumber() + 1;
     if (writers.isFailing(batch)) {
@@ -109,13 +113,14 @@ final class PartitionStream {
     }
     if (run == null
         && followsLast
+        && !gapIsFinal
         && batch.firstNumber() > firstFailed
         && batch.baseSequence() != 0) {
       // It was sent before the failure was known. The connection stays, since librdkafka would wait
       // up to 10 s to reconnect.
       return Progress.refused(turn, EARLIER_FAILED);
     }
-    Run current = runFor(batch);
+    Run current = runFor(batch, gapIsFinal);
     CompletableFuture<?> earlier = current.stored;
     // Asking at once as well lets the waits for several failing partitions overlap.
     CompletableFuture<?> noted = note(current, batch, writers.require(batch));
@@ -144,23 +149,23 @@ final class PartitionStream {
     }
   }
 
-  private Run runFor(DecodedBatch batch) {
+  private Run runFor(DecodedBatch batch, boolean gapIsFinal) {
     if ((long) batch.baseSequence() + batch.records().size() > Integer.MAX_VALUE) {
       // Kafka's numbers would wrap to 0, and pass for duplicates. This error starts a new epoch.
       throw new UnknownProducerIdException(
           "The producer has used up this epoch's sequence numbers.");
     }
     long first = batch.firstNumber();
-    boolean beginsEpoch = batch.baseSequence() == 0;
+    boolean maySkip = gapIsFinal || batch.baseSequence() == 0;
     Run current = run;
     if (current == null
-        ? beginsEpoch || first <= firstFailed
-        : beginsEpoch && first > current.nextSequence) {
+        ? maySkip || first <= firstFailed
+        : maySkip && first > current.nextSequence) {
       close();
       firstFailed = Long.MAX_VALUE;
       ProducerOptions options = ProduceResponder.OPTIONS.named(name, first);
       // Kafka's requests cannot say which topic of this name they were first sent to.
-      NameTerms terms = new NameTerms(owner, new SequenceRules(beginsEpoch, null, true));
+      NameTerms terms = new NameTerms(owner, new SequenceRules(maySkip, null, true));
       BatchNotes notes = context.client().batchNotes(topic, options, terms);
       current = new Run(context.client().producer(options, notes.producerTerms()), notes, first);
       run = current;

@@ -84,11 +84,12 @@ final class ProduceResponder {
 
   /** Whatever {@code acks} asks for, an acknowledgment means that a majority has flushed. */
   CompletableFuture<ProduceResponseData> produce(
-      ProduceRequestData request, Principal caller, KafkaExchange exchange) {
+      ProduceRequestData request, short version, Principal caller, KafkaExchange exchange) {
     ProduceResponseData response = new ProduceResponseData();
     BatchDecoder decoder = new BatchDecoder(maxRecordBytes);
     List<CompletableFuture<?>> batches = new ArrayList<>();
     List<TopicProduceResponse> topics = new ArrayList<>();
+    boolean fromOldSarama = false;
     for (TopicProduceData topic : request.topicData()) {
       TopicProduceResponse topicResponse = new TopicProduceResponse().setName(topic.name());
       topics.add(topicResponse);
@@ -102,9 +103,13 @@ final class ProduceResponder {
         topicResponse.partitionResponses().add(result);
         try {
           authorize(caller, topic.name());
-          DecodedBatch batch = decode(topic.name(), partition, decoder, exchange);
+          DecodedBatch batch = decode(topic.name(), partition, decoder);
+          fromOldSarama = OldSarama.hasSent(batch, version);
+          if (!exchange.reserve(batch.heapBytes())) {
+            throw new NotEnoughReplicasException(MemoryBudget.EXHAUSTED.message());
+          }
           caller.produceQuota().charge(batch.uncompressedBytes(), System.nanoTime());
-          batches.add(store(topic.name(), batch, caller, result, exchange));
+          batches.add(store(topic.name(), batch, fromOldSarama, caller, result, exchange));
         } catch (ApiException refusal) {
           result
               .setErrorCode(Errors.forException(refusal).code())
@@ -115,8 +120,12 @@ final class ProduceResponder {
     }
     TopicAliases.fill(
         response.responses(), topics, TopicProduceResponse::name, TopicProduceResponse::setName);
-    return CompletableFuture.allOf(batches.toArray(CompletableFuture<?>[]::new))
-        .thenApply(done -> response);
+    CompletableFuture<?> answered =
+        CompletableFuture.allOf(batches.toArray(CompletableFuture<?>[]::new));
+    if (fromOldSarama) {
+      answered = answered.thenRun(() -> OldSarama.replaceRetriableErrors(topics, exchange));
+    }
+    return answered.thenApply(done -> response);
   }
 
   /** Records that were sent carry on. */
@@ -133,8 +142,7 @@ final class ProduceResponder {
     }
   }
 
-  private DecodedBatch decode(
-      String topic, PartitionProduceData partition, BatchDecoder decoder, KafkaExchange exchange) {
+  private DecodedBatch decode(String topic, PartitionProduceData partition, BatchDecoder decoder) {
     try {
       NameRules.require("topic", topic);
     } catch (KeelException badName) {
@@ -153,21 +161,20 @@ final class ProduceResponder {
       }
       partitionerCheck.check(topic, partition.index(), batch.records());
     }
-    if (!exchange.reserve(batch.heapBytes())) {
-      throw new NotEnoughReplicasException(MemoryBudget.EXHAUSTED.message());
-    }
     return batch;
   }
 
   private CompletableFuture<?> store(
       String topic,
       DecodedBatch batch,
+      boolean gapIsFinal,
       Principal caller,
       PartitionProduceResponse result,
       KafkaExchange exchange) {
     CompletableFuture<?> stored =
         batch.isIdempotent()
-            ? storeOnce(new StreamId(batch.producerId(), topic, result.index()), batch, caller)
+            ? storeOnce(
+                new StreamId(batch.producerId(), topic, result.index()), batch, gapIsFinal, caller)
             : batch.sendWith(unnumberedProducerOf(topic), topic);
     return stored.exceptionally(
         thrown -> {
@@ -185,7 +192,8 @@ final class ProduceResponder {
         });
   }
 
-  private CompletableFuture<Done> storeOnce(StreamId id, DecodedBatch batch, Principal caller) {
+  private CompletableFuture<Done> storeOnce(
+      StreamId id, DecodedBatch batch, boolean gapIsFinal, Principal caller) {
     if (!streams.containsKey(id)) {
       reserveStream();
     }
@@ -200,7 +208,7 @@ final class ProduceResponder {
                         id.topic(),
                         id.producerName(),
                         caller.owner()))
-            .store(batch, lastBegun);
+            .store(batch, gapIsFinal, lastBegun);
     lastBegun = progress.begun();
     return progress.acknowledged();
   }

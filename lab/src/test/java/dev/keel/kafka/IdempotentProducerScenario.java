@@ -29,6 +29,8 @@ abstract class IdempotentProducerScenario {
   static final String TOPIC = "arrivals";
   static final Address LISTENER = new Address("broker-0", 9092);
 
+  static final short PRODUCE_VERSION = 12;
+
   SimCluster cluster = new SimCluster(1, 5, StorageSettings.DEFAULT);
   final List<KafkaExchange> exchanges = new ArrayList<>();
 
@@ -79,7 +81,11 @@ abstract class IdempotentProducerScenario {
     request.topicData().add(new TopicProduceData().setName(TOPIC).setPartitionData(List.of(batch)));
     exchanges.add(new KafkaExchange(new MemoryBudget(1 << 20)));
     return connection
-        .produce(request, Authenticator.disabled().authenticate(null, "test"), exchanges.getLast())
+        .produce(
+            request,
+            PRODUCE_VERSION,
+            Authenticator.disabled().authenticate(null, "test"),
+            exchanges.getLast())
         .thenApply(
             response -> response.responses().iterator().next().partitionResponses().getFirst())
         .thenApply(response -> Errors.forCode(response.errorCode()));

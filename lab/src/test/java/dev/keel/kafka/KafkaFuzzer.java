@@ -70,7 +70,14 @@ public final class KafkaFuzzer implements Fuzzer {
     var sasl = new SaslSession(input.oneIn(8) ? WITH_TOKENS : Authenticator.disabled(), "fuzzer");
     if (input.oneIn(2)) {
       Principal anyone = Authenticator.disabled().authenticate(null, "fuzzer");
-      target.cluster().await(produces.produce(requestWith(batchOf(input)), anyone, exchange));
+      target
+          .cluster()
+          .await(
+              produces.produce(
+                  requestWith(batchOf(input)),
+                  IdempotentProducerScenario.PRODUCE_VERSION,
+                  anyone,
+                  exchange));
     } else {
       dispatchAll(new KafkaRequestDispatcher(sasl, metadata, produces), input, budget);
     }

@@ -114,6 +114,7 @@ class PlainProduceTest {
     return connection
         .produce(
             request,
+            IdempotentProducerScenario.PRODUCE_VERSION,
             Authenticator.disabled().authenticate(null, "test"),
             new KafkaExchange(new MemoryBudget(1 << 20)))
         .thenApply(

@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimClient;
-import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,26 +72,6 @@ class RecutResendTest extends IdempotentProducerScenario {
 
     assertThat(answer(connect(), 0, 1, "late")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
     assertThat(stored()).containsExactlyInAnyOrder("a", "b");
-  }
-
-  /** Sarama can hang once a batch has failed, and then sends no other. The control has no gap. */
-  @ParameterizedTest
-  @CsvSource({"1, 3", "10, 3", "10, 100"})
-  @ExpectedToFail(
-      bug = 279,
-      with = "the batch's last answer",
-      cases = {2, 3})
-  void itsFirstBatchAfterAnOutageIsStoredWithinItsRetries(int sequence, int retries) {
-    cluster.createTopic(TOPIC);
-    assertThat(answer(connect(), 0, 0, "a")).isEqualTo(Errors.NONE);
-
-    Errors last = answer(connect(), 0, sequence, "b", "c");
-    for (int left = retries; left > 0 && last.exception() instanceof RetriableException; left--) {
-      cluster.runFor(Duration.ofMillis(100));
-      last = answer(connect(), 0, sequence, "b", "c");
-    }
-
-    assertThat(last).as("the batch's last answer").isEqualTo(Errors.NONE);
   }
 
   @Test

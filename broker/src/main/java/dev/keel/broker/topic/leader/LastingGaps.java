@@ -14,8 +14,8 @@ import java.util.SequencedMap;
 /**
  * Notices a Kafka producer that will never fill its gap, since a restore has taken acknowledged
  * batches away. A producer resends from its first unacknowledged batch, so that one comes again and
- * again. A final error makes it begin a new epoch. KafkaJS and older Sarama never do, so in the end
- * the name restarts beyond the gap. A new leader counts afresh.
+ * again. A final error makes it begin a new epoch. KafkaJS never does, so in the end the name
+ * restarts beyond the gap. A new leader counts afresh.
  */
 final class LastingGaps {
   private static final int MAX_REFUSALS = 5;
