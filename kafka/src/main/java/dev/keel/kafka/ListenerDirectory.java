@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -32,17 +33,26 @@ final class ListenerDirectory {
   }
 
   /** The listeners that may lead now. There is at least one. */
-  record Candidates(List<Node> nodes) {
+  private record Candidates(List<Node> nodes) {
     /** Rendezvous hashing, so the loss of a listener moves only its own producers. */
     Node leaderOf(String clientId, String topic) {
       return Collections.max(nodes, byAffinityTo(clientId + "/" + topic));
     }
   }
 
+  /** What one producer is told. It asks the {@code seeds} when a leader fails. */
+  record Listing(Function<String, Node> leaderOfTopic, List<Node> seeds) {}
+
   private record Partitions(List<Broker> roster, Map<String, Integer> byTopic) {}
 
   /** librdkafka starts a thread for each node, so a producer is told of few. */
   private static final int DEFAULT_SEEDS = 3;
+
+  /** Above the ids that are derived from addresses. */
+  private static final int FIXED_LEADER_ID = 1 << 30;
+
+  /** With fewer, none can be spared from leading. */
+  private static final int MIN_LISTENERS_FOR_A_SEED = 3;
 
   private final KafkaListenerSettings settings;
   private final Supplier<Optional<ClusterView>> view;
@@ -63,7 +73,12 @@ final class ListenerDirectory {
     return Node.at(settings.advertised());
   }
 
-  Candidates candidates() {
+  Listing listingFor(String clientId) {
+    Candidates candidates = candidates();
+    return new Listing(topic -> candidates.leaderOf(clientId, topic), seedsFor(clientId));
+  }
+
+  private Candidates candidates() {
     // A broker that is cut off takes all the others for down.
     List<Node> fit =
         cutOff.getAsBoolean()
@@ -74,11 +89,32 @@ final class ListenerDirectory {
     return new Candidates(fit.isEmpty() ? List.of(self()) : fit);
   }
 
-  /** Where a producer asks for a new leader. */
-  List<Node> seedsFor(String clientId) {
+  private List<Node> seedsFor(String clientId) {
     return settings.seeds().isEmpty()
         ? nodes(BrokerLiveness::up).sorted(byAffinityTo(clientId)).limit(DEFAULT_SEEDS).toList()
         : settings.seeds().stream().map(Node::at).toList();
+  }
+
+  /**
+   * One leader for all of a client's topics, whose id stays when its address changes.
+   *
+   * <p>No address may be listed now under that id and later under its own: KafkaJS would relabel
+   * its connection, and never release the leader's lock. So the only seed is the listener that the
+   * client would choose last, and that one never leads it.
+   *
+   * @throws java.util.NoSuchElementException until this broker knows the roster
+   */
+  Listing listingWithOneLeaderFor(String clientId) {
+    Comparator<Node> affinity = byAffinityTo(clientId + "/");
+    List<Node> all = nodesOf(view.get().orElseThrow().map().roster().stream()).toList();
+    List<Node> seeds =
+        all.size() < MIN_LISTENERS_FOR_A_SEED ? List.of() : List.of(Collections.min(all, affinity));
+    Node chosen =
+        candidates().nodes().stream()
+            .filter(node -> !seeds.contains(node))
+            .max(affinity)
+            .orElseGet(() -> Collections.max(all, affinity));
+    return new Listing(topic -> new Node(FIXED_LEADER_ID, chosen.address()), seeds);
   }
 
   /** A key's records could overtake each other if the number depended on who is asked. */
@@ -113,15 +149,20 @@ final class ListenerDirectory {
   }
 
   private Stream<Node> nodes(Predicate<BrokerLiveness> chosen) {
-    return view.get().stream()
-        .flatMap(
-            seen ->
-                seen.map().roster().stream()
-                    .filter(
-                        broker ->
-                            Optional.ofNullable(seen.liveness().get(broker.disk()))
-                                .filter(chosen)
-                                .isPresent()))
+    return nodesOf(
+        view.get().stream()
+            .flatMap(
+                seen ->
+                    seen.map().roster().stream()
+                        .filter(
+                            broker ->
+                                Optional.ofNullable(seen.liveness().get(broker.disk()))
+                                    .filter(chosen)
+                                    .isPresent())));
+  }
+
+  private static Stream<Node> nodesOf(Stream<Broker> brokers) {
+    return brokers
         .map(Broker::kafka)
         .filter(Objects::nonNull)
         .map(endpoint -> Node.at(endpoint.address()));

@@ -1,6 +1,7 @@
 package dev.keel.kafka;
 
 import dev.keel.client.Admin;
+import dev.keel.kafka.ListenerDirectory.Listing;
 import dev.keel.kafka.ListenerDirectory.Node;
 import dev.keel.protocol.access.Permission;
 import dev.keel.protocol.access.Right;
@@ -25,6 +26,13 @@ import org.apache.kafka.common.requests.MetadataRequest;
 final class MetadataResponder {
   private static final int MAX_KNOWN_TOPICS = 50_000;
 
+  /**
+   * KafkaJS asks in this version, and Kafka's Java producer did in 2.0 alone. KafkaJS counts its
+   * numbers rightly only while it has one request in flight, which it ensures for each node id. So
+   * it is shown one leader, whose id never changes.
+   */
+  private static final short KAFKAJS_VERSION = 6;
+
   private final ListenerDirectory listeners;
   private final Admin admin;
   private final ListingPermits listings = new ListingPermits();
@@ -46,7 +54,7 @@ final class MetadataResponder {
           .thenApply(
               names ->
                   response(
-                      clientId,
+                      listingFor(request, clientId),
                       names.stream()
                           .filter(name -> caller.may(Permission.topic(Right.DESCRIBE, name)))
                           .map(MetadataResponder::existing)
@@ -56,7 +64,10 @@ final class MetadataResponder {
         request.topics().stream().distinct().map(topic -> lookUp(topic, caller)).toList();
     return CompletableFuture.allOf(topics.toArray(CompletableFuture<?>[]::new))
         .thenApply(
-            done -> response(clientId, topics.stream().map(CompletableFuture::join).toList()));
+            done ->
+                response(
+                    listingFor(request, clientId),
+                    topics.stream().map(CompletableFuture::join).toList()));
   }
 
   int listenerId() {
@@ -102,13 +113,18 @@ final class MetadataResponder {
     return new MetadataResponseTopic().setName(topic);
   }
 
-  private MetadataResponseData response(String clientId, List<MetadataResponseTopic> topics) {
-    ListenerDirectory.Candidates candidates = listeners.candidates();
-    Node controller = candidates.leaderOf(clientId, "");
+  private Listing listingFor(MetadataRequest request, String clientId) {
+    return request.version() == KAFKAJS_VERSION
+        ? listeners.listingWithOneLeaderFor(clientId)
+        : listeners.listingFor(clientId);
+  }
+
+  private MetadataResponseData response(Listing listing, List<MetadataResponseTopic> topics) {
+    Node controller = listing.leaderOfTopic().apply("");
     Set<Node> listed = new LinkedHashSet<>(List.of(controller));
     for (MetadataResponseTopic topic : topics) {
       if (topic.errorCode() == Errors.NONE.code()) {
-        Node leader = candidates.leaderOf(clientId, topic.name());
+        Node leader = listing.leaderOfTopic().apply(topic.name());
         listed.add(leader);
         topic.setPartitions(
             IntStream.range(0, partitionsOf(topic.name()))
@@ -116,7 +132,7 @@ final class MetadataResponder {
                 .toList());
       }
     }
-    listed.addAll(listeners.seedsFor(clientId));
+    listed.addAll(listing.seeds());
     MetadataResponseData response = new MetadataResponseData().setControllerId(controller.id());
     listed.forEach(node -> response.brokers().add(broker(node)));
     TopicAliases.fill(

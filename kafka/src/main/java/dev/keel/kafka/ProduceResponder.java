@@ -85,6 +85,9 @@ final class ProduceResponder {
   /** Whatever {@code acks} asks for, an acknowledgment means that a majority has flushed. */
   CompletableFuture<ProduceResponseData> produce(
       ProduceRequestData request, short version, Principal caller, KafkaExchange exchange) {
+    if (request.topicData().isEmpty()) {
+      return CompletableFuture.completedFuture(KafkaRefusals.ofEmptyProduce());
+    }
     ProduceResponseData response = new ProduceResponseData();
     BatchDecoder decoder = new BatchDecoder(maxRecordBytes);
     List<CompletableFuture<?>> batches = new ArrayList<>();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.scenario.disks.Backup;
 import dev.keel.protocol.cluster.Address;
-import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -183,19 +182,6 @@ class ReusedNumbersTest extends IdempotentProducerScenario {
     assertThat(stored()).containsExactlyInAnyOrder("a", "c");
   }
 
-  /** The first answer is lost, and another sender takes number 0 for a request that is not read. */
-  @Test
-  @ExpectedToFail(bug = 274, with = "the stored records")
-  void aResendUnderTheNextNumberIsStoredOnce() {
-    cluster.createTopic(TOPIC);
-    assertThat(answer(connect(FORMER_LEADER), 0, 0, "a")).isEqualTo(Errors.NONE);
-
-    answer(connect(), 0, 1, "a");
-
-    assertThat(stored()).as("the stored records").containsExactly("a");
-  }
-
-  /** These are the same requests as in the test above, so no broker can pass both. */
   @Test
   void anEqualBatchAfterAChangeOfLeaderIsStoredToo() {
     cluster.createTopic(TOPIC);
@@ -204,33 +190,6 @@ class ReusedNumbersTest extends IdempotentProducerScenario {
     assertThat(answer(connect(), 0, 1, "a")).isEqualTo(Errors.NONE);
 
     assertThat(stored()).containsExactly("a", "a");
-  }
-
-  /**
-   * A batch of ten times out after others have been stored, and ten is taken off the counter. That
-   * then points at the batch's start (the control), into it, or at a number whose note is gone.
-   */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 3, 20})
-  @ExpectedToFail(
-      bug = 276,
-      with = "the later sends",
-      cases = {2, 3})
-  void itGoesOnAfterTakingBackTheNumbersOfLaterBatches(int storedMeanwhile) {
-    cluster.createTopic(TOPIC);
-    answer(connect(FORMER_LEADER), 0, 0, "a b c d e f g h i j".split(" "));
-    for (int sequence = 10; sequence < 10 + storedMeanwhile; sequence++) {
-      assertThat(answer(connect(), 0, sequence, "k" + sequence)).isEqualTo(Errors.NONE);
-    }
-
-    List<Errors> answers = new ArrayList<>();
-    while (answers.size() < 24 && !answers.contains(Errors.NONE)) {
-      cluster.runFor(Duration.ofSeconds(5));
-      answers.add(answer(connect(), 0, storedMeanwhile, "later" + answers.size()));
-    }
-
-    assertThat(stored()).doesNotHaveDuplicates();
-    assertThat(answers).as("the later sends").contains(Errors.NONE);
   }
 
   private void insistOn(int sequence, String... keys) {

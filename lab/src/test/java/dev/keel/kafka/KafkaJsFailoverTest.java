@@ -1,0 +1,216 @@
+package dev.keel.kafka;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.gateway.http.MemoryBudget;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.runtime.access.Authenticator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.requests.ProduceResponse;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A producer with several senders that changes leader, as KafkaJS. It has one counter, and a lock
+ * for each node id. An attempt takes its numbers under the lock, and gives them back if it fails.
+ */
+class KafkaJsFailoverTest extends IdempotentProducerScenario {
+  private static final short METADATA_VERSION = 6;
+
+  private final Map<Integer, CompletableFuture<Errors>> locks = new HashMap<>();
+  private int counter;
+
+  @BeforeEach
+  void startListeners() {
+    cluster.createTopic(TOPIC);
+    for (SimBroker broker : cluster.brokers()) {
+      broker.announceKafka(settingsOf(broker).endpoint());
+      broker.restart();
+      cluster.runFor(Duration.ofSeconds(10));
+    }
+  }
+
+  /** The first answer is lost, and another sender takes number 0 for a request that is not read. */
+  @Test
+  void aResendAtTheNextLeaderIsStoredOnce() {
+    Node old = leaderNamedBy(cluster.brokers().getFirst());
+    var lost = storeWithoutAnswer(old, "a");
+    var unread = new CompletableFuture<Errors>();
+    var unused = attempt(old, 1, sequence -> unread);
+    Node next = freeze(old);
+
+    lost.complete(Errors.REQUEST_TIMED_OUT);
+    var resend = attempt(next, "a");
+    cluster.runFor(Duration.ofSeconds(5));
+    unread.complete(Errors.REQUEST_TIMED_OUT);
+
+    assertThat(cluster.await(resend)).isEqualTo(Errors.NONE);
+    assertThat(stored()).containsExactly("a");
+    assertThat(cluster.await(attempt(next, "a"))).as("an equal record").isEqualTo(Errors.NONE);
+    assertThat(stored()).containsExactly("a", "a");
+  }
+
+  /** A batch of ten times out after others have been sent, and ten is taken off the counter. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 20})
+  void itGoesOnAfterABatchHasTimedOutAtTheLastLeader(int sentMeanwhile) {
+    Node old = leaderNamedBy(cluster.brokers().getFirst());
+    var lost = storeWithoutAnswer(old, "a b c d e f g h i j".split(" "));
+    Node next = freeze(old);
+    for (int i = 0; i < sentMeanwhile; i++) {
+      var unused = attempt(next, "k" + i);
+    }
+    cluster.runFor(Duration.ofSeconds(5));
+    lost.complete(Errors.REQUEST_TIMED_OUT);
+
+    List<Errors> answers = new ArrayList<>();
+    while (answers.size() < 24 && !answers.contains(Errors.NONE)) {
+      cluster.runFor(Duration.ofSeconds(5));
+      answers.add(cluster.await(attempt(next, "later" + answers.size())));
+    }
+
+    assertThat(stored()).doesNotHaveDuplicates();
+    assertThat(answers).as("the later sends").contains(Errors.NONE);
+  }
+
+  /** KafkaJS would relabel its connection to a former leader, and never release the lock. */
+  @Test
+  void itsSeedNeverLeadsThoughAllOthersFail() {
+    Set<Node> listed = new HashSet<>();
+    for (SimBroker survivor : cluster.brokers()) {
+      cluster.othersThan(survivor).forEach(other -> other.machine().pause());
+      for (int step = 0; step < 30; step++) {
+        listed.addAll(askAt(survivor, List.of()).brokers());
+        cluster.runFor(Duration.ofMillis(100));
+      }
+      cluster.othersThan(survivor).forEach(other -> other.machine().resume());
+      cluster.runFor(Duration.ofSeconds(10));
+    }
+
+    assertThat(listed.stream().map(Node::id).distinct()).as("the leader and the seed").hasSize(2);
+    assertThat(listed.stream().map(Node::host)).doesNotHaveDuplicates();
+  }
+
+  /** The retry of a send to several leaders can leave a topic out. */
+  @Test
+  void allItsTopicsHaveOneLeader() {
+    List<String> topics = List.of("a", "b", "c", "d", "e", "f");
+    topics.forEach(cluster::createTopic);
+
+    var shown = askAt(cluster.brokers().getFirst(), topics).buildCluster();
+
+    assertThat(topics.stream().map(topic -> shown.partitionsForTopic(topic).getFirst().leader()))
+        .containsOnly(shown.controller());
+  }
+
+  /** It sends one if its connection to the leader bears another node's id. */
+  @Test
+  void aRequestWithoutItsRecordsIsNotAcknowledged() {
+    var answer =
+        connect()
+            .produce(
+                new ProduceRequestData(),
+                PRODUCE_VERSION,
+                Authenticator.disabled().authenticate(null, "test"),
+                new KafkaExchange(new MemoryBudget(1 << 20)));
+
+    assertThat(new ProduceResponse(cluster.await(answer)).errorCounts())
+        .containsOnlyKeys(Errors.INVALID_REQUEST);
+  }
+
+  private CompletableFuture<Errors> attempt(Node leader, String... keys) {
+    return attempt(leader, keys.length, sequence -> send(connectTo(leader), 0, sequence, keys));
+  }
+
+  private CompletableFuture<Errors> attempt(
+      Node leader, int records, IntFunction<CompletableFuture<Errors>> request) {
+    CompletableFuture<Errors> answered =
+        locks
+            .getOrDefault(leader.id(), completedFuture(Errors.NONE))
+            .thenCompose(
+                released -> {
+                  counter += records;
+                  return request.apply(counter - records);
+                })
+            .whenComplete((error, thrown) -> counter -= error == Errors.NONE ? 0 : records);
+    locks.put(leader.id(), answered);
+    return answered;
+  }
+
+  /** The attempt ends once the result is completed. */
+  private CompletableFuture<Errors> storeWithoutAnswer(Node leader, String... keys) {
+    var heard = new CompletableFuture<Errors>();
+    var unused =
+        attempt(
+            leader,
+            keys.length,
+            sequence -> {
+              assertThat(answer(connectTo(leader), 0, sequence, keys)).isEqualTo(Errors.NONE);
+              return heard;
+            });
+    return heard;
+  }
+
+  /** Returns the next leader. */
+  private Node freeze(Node leader) {
+    SimBroker frozen =
+        cluster.brokers().stream()
+            .filter(broker -> broker.address().host().equals(leader.host()))
+            .findAny()
+            .orElseThrow();
+    frozen.machine().pause();
+    cluster.runFor(Duration.ofSeconds(25));
+    Node next = leaderNamedBy(cluster.othersThan(frozen).getFirst());
+    assertThat(next.host()).isNotEqualTo(leader.host());
+    return next;
+  }
+
+  private ProduceResponder connectTo(Node leader) {
+    return connect(new Address(leader.host(), leader.port()));
+  }
+
+  private Node leaderNamedBy(SimBroker listener) {
+    return askAt(listener, List.of(TOPIC))
+        .buildCluster()
+        .partitionsForTopic(TOPIC)
+        .getFirst()
+        .leader();
+  }
+
+  private MetadataResponse askAt(SimBroker listener, List<String> topics) {
+    var directory =
+        new ListenerDirectory(
+            settingsOf(listener), listener.node()::view, listener.node()::seemsCutOff);
+    return new MetadataResponse(
+        cluster.await(
+            new MetadataResponder(directory, cluster.client().admin())
+                .describe(
+                    new MetadataRequest.Builder(topics, false).build(METADATA_VERSION),
+                    "feed",
+                    Authenticator.disabled().authenticate(null, "test"),
+                    new KafkaExchange(new MemoryBudget(1 << 20)))),
+        METADATA_VERSION);
+  }
+
+  private static KafkaListenerSettings settingsOf(SimBroker broker) {
+    var address = new Address(broker.address().host(), 9092);
+    return new KafkaListenerSettings(address, address, List.of(), Map.of());
+  }
+}
