@@ -20,7 +20,7 @@ A volume that is behind that file waits for every broker, as copied files do. Th
 
 **Fix, for a topic whose creation was taken back:** its copies looked like a deleted topic's, and the witness discarded them. Now a vnode remembers 256 deleted topics, and the highest layout version among those that it has forgotten (`DeletedTopics`).
 A copy with a higher version, of a topic that is neither there nor remembered, was never in this history. It is listed as an orphaned tail, and the topic does not come back.
-Left: it is still discarded if the vnode deletes more than 256 other new topics before the witness's audit. And by reading, a recovery with no survivor takes such copies for a topic, and may prefer it to a later one of its name, whose copies it keeps but does not list.
+Left: it is still discarded if the vnode deletes more than 256 other new topics before the witness's audit.
 
 **Open:** if that file is restored too, or is missing: a snapshot of the whole machine, a volume in a new machine, or in a container with no volume for that file, or a power cut just before the restore. Take brokers A, B and C, with C cut off from time *t*.
 

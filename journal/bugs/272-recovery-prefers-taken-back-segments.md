@@ -8,7 +8,7 @@
 
 **Fix:** a recovery ignores a segment that the survivor never opened, if it was described [in an earlier term than the survivor's last command](271-recovery-takes-a-taken-back-retention.md). It stays an orphaned tail.
 
-With no survivor, or once an earlier attempt has reopened the topic, [the copies alone decide](273-two-histories-and-no-survivor.md).
+With no survivor, or once an earlier attempt has reopened the topic, [the copies and their marks decide](273-two-histories-and-no-survivor.md).
 
 **Test:** `RecoveryAfterALateRollbackTest.aSegmentThatWasTakenBackStaysAnOrphanedTailThoughItHasTheHighestNumber`.
 

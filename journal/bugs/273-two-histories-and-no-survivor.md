@@ -9,10 +9,11 @@
 **Fix:** a descriptor has the term of the entry that opened its segment, and Raft keeps the history with the later term. So a recovery follows the predecessors back from the segments of the latest term, and what it bypasses stays an orphaned tail (`Lineage`).
 It orders settings by their term, and then by their version. Both terms are replicated state, since a deposed leader's own term may be older than the state that it describes.
 
-**Open:** if no surviving copy is of a segment that the live history opened, or has settings that it changed, then the other history's settings and segments still win.
-The copies then look exactly as if only the witness had heard of a real change, so no rule of the recovery can help. The witness's descriptors would have to be corrected when the rollback is caught; that was not tried.
-By reading, a survivor that has not yet heard of the rollback also keeps its sealed segments, and its settings if their version is the higher.
+If the live history has left no later copy, the other's look just like changes that only the witness had heard of. So the audit after the witness's start corrects its descriptors (`DescriptorCorrection`).
+It replaces settings that the topic has never had, and stores a `TailMark` where a segment's end, a whole segment or a topic was taken back. A recovery lists what is marked as orphaned tails.
 
-**Test:** `TwoHistoriesAndNoSurvivorTest`, whose case with no later record is expected to fail, and two cases of rollbacks in `SegmentChainTest`.
+If the witness returns too late for that audit, and no segment of the second history survives, the first history is all that is left, and it is rebuilt. Its records were acknowledged, and [its retention is paused](255-recovery-brings-back-an-old-retention.md).
 
-**Cost:** one more pass over a topic's segments in a recovery. Format: one more term in a descriptor, and one for each topic and range in a vnode's snapshot.
+**Test:** `TwoHistoriesAndNoSurvivorTest`, and two cases of rollbacks in `SegmentChainTest`.
+
+**Cost:** two more passes over a topic's segments in a recovery. An audit also asks about descriptors that have no records. Format: a term and a mark in a descriptor, and a term for each topic and range in a vnode's snapshot. Protocol: those, and each topic's settings, in `FindNeededCopies`.

@@ -8,8 +8,8 @@
 
 **Fix:** the survivor has [all that was committed before the term of its last command](271-recovery-takes-a-taken-back-retention.md). So a topic that it lacks, with a segment that was opened before that term, displaces no other. The recovery lists its copies as orphaned tails (`ArcRebuild`).
 
-By reading, the version still decides where terms cannot: with no survivor, or one that has no command of the second history ([273](273-two-histories-and-no-survivor.md)), and if the first history has [the higher terms](217-diverged-replicas.md). A taken-back topic with no namesake is still rebuilt.
+Where the survivor cannot tell, or there is none, the namesake with the later term prevails, as in Raft, and then the one with the higher version. Every other is listed as orphaned tails. Only one that was certainly deleted loses its copies, so a wrong choice loses no record.
 
-**Test:** `TakenBackCopiesTest.aNamesakeThatIsNotYetListedDisplacesNoTopicInARecovery`.
+**Test:** `TakenBackCopiesTest.aNamesakeThatIsNotYetListedDisplacesNoTopicInARecovery`, and `WitnessReturnsForARecoveryTest.aNamesakeThatWasTakenBackIsListed`.
 
-**Cost:** a stray copy of a deleted topic may be listed too, if a later topic has its name.
+**Cost:** a stray copy of a deleted topic may be listed too, if a later topic has its name. Format: one more step of a recovery.

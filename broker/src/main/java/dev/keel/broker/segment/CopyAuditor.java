@@ -168,6 +168,11 @@ public final class CopyAuditor {
     /** The copies whose descriptors no vnode is given this time. */
     private final Set<SegmentId> undescribed = new HashSet<>();
 
+    private final DescriptorCorrection correction = new DescriptorCorrection(store);
+
+    /** The segments that have only a descriptor here. */
+    private final List<SegmentId> empty = new ArrayList<>();
+
     private boolean over;
 
     Inquiry(List<Asked> batch) {
@@ -181,6 +186,18 @@ public final class CopyAuditor {
           undescribed.add(copy);
         }
       }
+      batch.stream().map(Asked::segment).distinct().forEach(this::noteDescriptor);
+    }
+
+    private void noteDescriptor(SegmentId segment) {
+      SegmentDescriptor stored = SegmentDescriptor.decode(store.descriptor(segment));
+      if (stored != null) {
+        correction.add(stored);
+        if (!auditing.containsKey(segment)) {
+          empty.add(segment);
+          unclaimed.add(segment.topic());
+        }
+      }
     }
 
     void begin() {
@@ -188,7 +205,7 @@ public final class CopyAuditor {
       Map<VnodeId, List<Described>> byOwner =
           unheardOf.stream().collect(groupingBy(copy -> ring.ownerOf(copy.topic().value())));
       Gather.<Vnode, Needed>all(
-          copies.isEmpty() ? List.of() : ring.vnodes(),
+          unclaimed.isEmpty() ? List.of() : ring.vnodes(),
           (vnode, answered) ->
               context
                   .router()
@@ -198,7 +215,8 @@ public final class CopyAuditor {
                           context.self(),
                           copies,
                           ring.lastHashOf(vnode),
-                          byOwner.getOrDefault(vnode.id(), List.of())),
+                          byOwner.getOrDefault(vnode.id(), List.of()),
+                          empty),
                       REQUEST_TIMEOUT,
                       result -> {
                         if (!over && result instanceof Result.Ok<Needed>(var answer)) {
@@ -210,13 +228,14 @@ public final class CopyAuditor {
     }
 
     private void hear(Needed answer) {
+      correction.hear(answer);
       answer.segments().forEach(auditing::remove);
       for (SegmentId copy : answer.neverOpened()) {
         if (toDescribe.add(copy)) {
           asked.add(new Asked(copy, result -> passIncomplete |= result instanceof Result.Failed));
         }
       }
-      answer.owned().forEach(unclaimed::remove);
+      answer.owned().keySet().forEach(unclaimed::remove);
       if (unclaimed.isEmpty()) {
         end(Set.of());
       }

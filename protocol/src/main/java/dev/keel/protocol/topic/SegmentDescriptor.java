@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param sealedEnd 0 until the copy is completed
  * @param term one in which the topic had these settings
  * @param openedIn the term of the entry that opened the segment
+ * @param tail null unless an audit has found that the copy has one
  */
 public record SegmentDescriptor(
     TopicName topic,
@@ -35,7 +36,8 @@ public record SegmentDescriptor(
     List<PossibleGap> possibleGaps,
     long sealedEnd,
     Term term,
-    Term openedIn) {
+    Term openedIn,
+    @Nullable TailMark tail) {
   private static final Codec<SegmentDescriptor> CODEC = Codec.of(SegmentDescriptor.class);
 
   /** Of a segment that is being opened, and follows no possible gap. */
@@ -58,7 +60,8 @@ public record SegmentDescriptor(
         List.of(),
         0,
         Term.NONE,
-        Term.NONE);
+        Term.NONE,
+        null);
   }
 
   /** Null if nothing was stored. */
@@ -78,7 +81,24 @@ public record SegmentDescriptor(
         possibleGaps,
         end,
         term,
-        openedIn);
+        openedIn,
+        tail != null && end > tail.from() ? null : tail);
+  }
+
+  public SegmentDescriptor withTail(TailMark mark) {
+    return new SegmentDescriptor(
+        topic,
+        settings,
+        settingsVersion,
+        layoutVersion,
+        segment,
+        predecessors,
+        hasNames,
+        possibleGaps,
+        sealedEnd,
+        term,
+        openedIn,
+        mark);
   }
 
   public SegmentDescriptor withSettings(TopicSettings changed, long version, Term asOf) {
@@ -93,7 +113,8 @@ public record SegmentDescriptor(
         possibleGaps,
         sealedEnd,
         asOf,
-        openedIn);
+        openedIn,
+        tail);
   }
 
   public Bytes encode() {

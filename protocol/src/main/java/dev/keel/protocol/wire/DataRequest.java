@@ -171,7 +171,20 @@ public sealed interface DataRequest<R> extends Request<R> {
    * Deletes a copy, and those of all the topic's segments with a number below {@code lowestKept}.
    */
   @Tag(110)
-  record DeleteCopy(SegmentId id, long lowestKept) implements DataRequest<Done>, ReplicaTask {}
+  record DeleteCopy(SegmentId id, long lowestKept) implements DataRequest<Done>, ReplicaTask {
+    private static final long ABOVE_ALL_NUMBERS = 1L << 62;
+
+    /** A broker keeps only {@code lowestKept} of a deleted topic, so that has the entry's term. */
+    public static DeleteCopy ofTopic(TopicId topic, Term deletedIn) {
+      return new DeleteCopy(
+          new SegmentId(topic, Long.MAX_VALUE), ABOVE_ALL_NUMBERS + deletedIn.value());
+    }
+
+    /** Null unless the whole topic was deleted. */
+    public static @Nullable Term termOfDeletion(long lowestKept) {
+      return lowestKept < ABOVE_ALL_NUMBERS ? null : new Term(lowestKept - ABOVE_ALL_NUMBERS);
+    }
+  }
 
   /**
    * Succeeds only if the broker's journal holds all that these flush watermarks of its disk cover.
@@ -318,7 +331,7 @@ public sealed interface DataRequest<R> extends Request<R> {
      * The page.
      *
      * @param deleted the numbers of the segments that the vnode has had it delete
-     * @param lowestKept and those below this, which is the highest of all if the topic was deleted
+     * @param lowestKept and those below this. It may be that of {@link DeleteCopy#ofTopic}
      * @param last where to go on, or null at the end
      */
     public record Copies(

@@ -1,9 +1,11 @@
 package dev.keel.protocol.wire;
 
 import dev.keel.common.Done;
+import dev.keel.common.TopicSettings;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
+import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.group.FetchClaim;
 import dev.keel.protocol.group.GroupName;
@@ -15,6 +17,7 @@ import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.SegmentLoad;
+import dev.keel.protocol.topic.TailMark;
 import dev.keel.protocol.topic.TopicName;
 import java.util.List;
 import java.util.Map;
@@ -144,6 +147,7 @@ public sealed interface VnodeRequest<R> extends Request<R>
    * @param unheardOf those of the copies that their vnode may never have heard of: it has said so,
    *     or they are older than its recovery, or no vnode has their topic. Each goes only to the
    *     vnode that has its topic's name
+   * @param empty the segments of which the broker has only a descriptor
    */
   @Tag(430)
   record FindNeededCopies(
@@ -151,7 +155,8 @@ public sealed interface VnodeRequest<R> extends Request<R>
       DiskId holder,
       List<SegmentId> copies,
       long lastHash,
-      List<Described> unheardOf)
+      List<Described> unheardOf,
+      List<SegmentId> empty)
       implements ById<FindNeededCopies.Needed>, BetweenBrokers {
     /** Part of a copy's descriptor. */
     public record Described(TopicName topic, long layoutVersion, Segment segment) {}
@@ -161,9 +166,16 @@ public sealed interface VnodeRequest<R> extends Request<R>
      *
      * @param owned those of the copies' topics that are this vnode's, so that no other has a say
      * @param neverOpened the copies to ask about again as {@code unheardOf}
+     * @param tails for the copies that have records which the topic has left out, or may have
      */
     public record Needed(
-        List<SegmentId> segments, List<TopicId> owned, List<SegmentId> neverOpened) {}
+        List<SegmentId> segments,
+        Map<TopicId, CurrentSettings> owned,
+        List<SegmentId> neverOpened,
+        Map<SegmentId, TailMark> tails) {}
+
+    /** What a new descriptor of the topic would say. */
+    public record CurrentSettings(TopicSettings settings, long version, Term term) {}
   }
 
   /**

@@ -35,12 +35,16 @@ import java.util.stream.Stream;
  * <ol>
  *   <li>Ask every serving broker which topics it has copies of.
  *   <li>Have them all fence and list the copies of each topic that has had the name.
- *   <li>Drop the topics that had been deleted, list as orphaned tails the namesakes that a rollback
- *       took back, and rebuild the latest.
+ *   <li>Drop the topics that had been deleted, rebuild the latest of the rest, and list the others
+ *       as orphaned tails.
  * </ol>
  */
 public final class ArcRebuild {
   private static final int TAILS_PER_STEP = 5_000;
+
+  private static final Comparator<TopicCopies> EARLIEST_FIRST =
+      Comparator.comparingLong((TopicCopies each) -> each.lastOpenedIn().value())
+          .thenComparingLong(TopicCopies::layoutVersion);
 
   private final TopicContext context;
   private final ClusterSweep sweep;
@@ -90,35 +94,25 @@ public final class ArcRebuild {
   }
 
   private void rebuild(TopicName name, List<TopicCopies> namesakes, Callback<Done> done) {
-    List<TopicCopies> candidates =
-        namesakes.stream()
-            .filter(
-                copies ->
-                    !wasDeleted(copies)
-                        && (knownOf(copies).isPresent() || !copies.holders().isEmpty()))
-            .toList();
-    // With no rival, a topic displaces nothing, and is rebuilt whatever its history.
-    List<TopicCopies> takenBack =
-        candidates.stream().allMatch(this::wasTakenBack)
-            ? List.of()
-            : candidates.stream().filter(this::wasTakenBack).toList();
+    // A topic that the survivor should have had is rebuilt only if it displaces no other.
     TopicCopies latest =
-        candidates.stream()
-            .filter(copies -> !takenBack.contains(copies))
-            .max(Comparator.comparingLong(TopicCopies::layoutVersion))
-            .orElse(null);
-    List<RecoveryStep> drops =
         namesakes.stream()
-            .filter(
-                copies ->
-                    wasDeleted(copies) || (knownOf(copies).isPresent() && !copies.equals(latest)))
-            .<RecoveryStep>map(copies -> new RecoveryStep.Drop(copies.topic(), copies.holders()))
-            .toList();
+            .filter(copies -> !wasDeleted(copies) && mayBeLive(copies))
+            .max(
+                Comparator.comparing((TopicCopies copies) -> !wasTakenBack(copies))
+                    .thenComparing(EARLIEST_FIRST))
+            .orElse(null);
+    List<RecoveryStep> steps = new ArrayList<>();
+    for (TopicCopies copies : namesakes) {
+      if (wasDeleted(copies)) {
+        steps.add(new RecoveryStep.Drop(copies.topic(), copies.holders()));
+      } else if (!copies.equals(latest)) {
+        knownOf(copies).ifPresent(known -> steps.add(new RecoveryStep.Displace(known.id())));
+        steps.addAll(asTails(name, copies));
+      }
+    }
     Gather.all(
-        Stream.concat(
-                drops.stream(),
-                takenBack.stream().flatMap(copies -> asTails(name, copies).stream()))
-            .toList(),
+        steps,
         this::propose,
         done.<List<Done>>delegateFailure(
             dropped -> {
@@ -136,6 +130,12 @@ public final class ArcRebuild {
             }));
   }
 
+  /** An audit may have marked all its records as taken back. */
+  private boolean mayBeLive(TopicCopies copies) {
+    return knownOf(copies).isPresent()
+        || copies.segments().values().stream().anyMatch(SegmentCopies::hasRecords);
+  }
+
   /** The survivor would have a topic of its own history that is older than its last term. */
   private boolean wasTakenBack(TopicCopies copies) {
     return knownOf(copies).isEmpty()
@@ -146,7 +146,8 @@ public final class ArcRebuild {
   /** In as few steps as fit, since a later attempt passes over a topic that has any such tail. */
   static List<RecoveryStep> asTails(TopicName name, TopicCopies copies) {
     List<Finding> tails = new ArrayList<>();
-    for (SegmentCopies found : copies.segments().values()) {
+    for (SegmentCopies found :
+        Stream.concat(copies.segments().values().stream(), copies.takenBack().stream()).toList()) {
       for (DiskId holder : found.reachingBeyond(found.segment().start())) {
         tails.add(new Finding.Tail(PossibleTail.ofTakenBackTopic(name, found.segment(), holder)));
       }

@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>where a later one says that it does. If no copy reaches so far, the rest is a gap;
  *   <li>at its start, if a later one passes over it ({@link Lineage});
+ *   <li>no further than an audit has marked, if the survivor lacks its seal;
  *   <li>as far as it cannot be a failed writer's tail, if its successor has no copy left. A tail's
  *       records may have been sent again, and readers have passed them;
  *   <li>at its longest copy, if nothing follows it. That has every acknowledged record that
@@ -88,6 +89,7 @@ final class SegmentChain {
     addPass(keys::descendingKeySet, this::noteIfFollowed);
     addPass(keys::keySet, this::chain);
     addPass(() -> List.of(KeyRange.ALL), sealOrder::seal);
+    addPass(copies::takenBack, this::keepAsTail);
   }
 
   /**
@@ -163,6 +165,11 @@ final class SegmentChain {
         requireNonNull(keys.get(number)), examine(number, followedByKnown.contains(number)));
   }
 
+  private void keepAsTail(SegmentCopies found) {
+    long start = found.segment().start();
+    addFindings(tails(found.segment().id(), start, found.reachingBeyond(start)));
+  }
+
   private void addFindings(List<Finding> found) {
     if (!found.isEmpty()) {
       findings.add(found);
@@ -198,7 +205,8 @@ final class SegmentChain {
   private List<Finding> seal(
       SegmentCopies found, @Nullable SealedSegment sealed, @Nullable Predecessor word) {
     Segment segment = found.segment();
-    long agreed = word != null ? word.end() : endOfUnnamed(found, sealed);
+    long marked = sealed == null ? found.tailFrom() : Long.MAX_VALUE;
+    long agreed = word != null ? word.end() : Math.min(marked, endOfUnnamed(found, sealed));
     long end = Math.min(agreed, found.endOn(1));
     List<Finding> result = new ArrayList<>();
     last.remove(segment.id().number());

@@ -7,6 +7,7 @@ import dev.keel.protocol.cluster.ZoneRule;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.SegmentDescriptor;
+import dev.keel.protocol.topic.TailMark;
 import dev.keel.protocol.wire.DataRequest.FenceTopic;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,6 +30,7 @@ final class SegmentCopies {
 
   private SegmentDescriptor descriptor;
   private long sealedEnd;
+  private long tailFrom = Long.MAX_VALUE;
   private List<DiskId> unfenced = List.of();
   private List<DiskId> lastFollowers = List.of();
 
@@ -41,6 +43,10 @@ final class SegmentCopies {
       descriptor = copy.descriptor();
     }
     sealedEnd = Math.max(sealedEnd, copy.descriptor().sealedEnd());
+    TailMark tail = copy.descriptor().tail();
+    if (tail != null) {
+      tailFrom = Math.min(tailFrom, Math.max(segment().start(), tail.from()));
+    }
     if (copy.unfenced()) {
       unfenced = Stream.concat(unfenced.stream(), Stream.of(holder)).toList();
     }
@@ -93,6 +99,11 @@ final class SegmentCopies {
   /** How far an intact copy is known to lie within the seal, by the word of a completed one. */
   long sealedUpTo() {
     return Math.min(sealedEnd, endOn(1));
+  }
+
+  /** Where an audit was told that the segment ends, or else the highest long. */
+  long tailFrom() {
+    return tailFrom;
   }
 
   long lastTimestampMillis() {

@@ -3,6 +3,7 @@ package dev.keel.broker.topic.recovery;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicStateMachine;
 import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.SegmentDescriptor;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,16 @@ record SurvivorHistory(@Nullable Topic topic, Term lastTerm) {
 
   boolean isLaterThan(SegmentDescriptor descriptor) {
     return lastTerm.isAfter(descriptor.term());
+  }
+
+  /** Whether the topic outlived a deletion of this term. */
+  boolean outlived(Term deletedIn) {
+    return topic != null && lastTerm.isAfter(deletedIn);
+  }
+
+  boolean has(SegmentId segment) {
+    return topic != null
+        && (topic.rangeOf(segment).isPresent() || topic.sealedSegments().find(segment) != null);
   }
 
   boolean excludes(SegmentDescriptor descriptor) {

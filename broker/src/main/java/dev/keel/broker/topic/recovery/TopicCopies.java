@@ -3,11 +3,14 @@ package dev.keel.broker.topic.recovery;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.PossibleGap;
 import dev.keel.protocol.topic.SegmentDescriptor;
+import dev.keel.protocol.topic.TailMark;
+import dev.keel.protocol.wire.DataRequest.DeleteCopy;
 import dev.keel.protocol.wire.DataRequest.FenceTopic;
 import java.util.Collection;
 import java.util.Comparator;
@@ -40,6 +43,7 @@ final class TopicCopies {
   private final NavigableMap<Long, SegmentCopies> segments = new TreeMap<>();
   private final Set<SegmentCopies> latestFirst =
       new TreeSet<>(SegmentCopies.EARLIEST_FIRST.reversed());
+  private final Map<Long, SegmentCopies> takenBack = new TreeMap<>();
   private final Set<Long> deleted = new HashSet<>();
   private final Map<KeyRange, SegmentCopies> lastByKeys = new LinkedHashMap<>();
   private final Set<DiskId> holders = new LinkedHashSet<>();
@@ -50,6 +54,9 @@ final class TopicCopies {
   private long highestPosition;
   private long lastTimestampMillis;
   private long lowestKept;
+  private @Nullable Term deletedIn;
+  private Term lastOpenedIn = Term.NONE;
+  private boolean hasTwoHistories;
 
   /** The {@code absent} disks are lost, but may yet return with copies. */
   TopicCopies(TopicId topic, Set<DiskId> asked, List<DiskId> absent, SurvivorHistory survivor) {
@@ -64,7 +71,12 @@ final class TopicCopies {
       add(holder, copy);
     }
     deleted.addAll(page.deleted());
-    lowestKept = Math.max(lowestKept, page.lowestKept());
+    Term deletion = DeleteCopy.termOfDeletion(page.lowestKept());
+    if (deletion == null) {
+      lowestKept = Math.max(lowestKept, page.lowestKept());
+    } else if (deletedIn == null || deletion.isAfter(deletedIn)) {
+      deletedIn = deletion;
+    }
   }
 
   private void add(DiskId holder, FenceTopic.Copy copy) {
@@ -73,7 +85,13 @@ final class TopicCopies {
     if (copy.held() > 0) {
       holders.add(holder);
     }
-    if (survivor.excludes(descriptor)) {
+    TailMark tail = descriptor.tail();
+    if (survivor.excludes(descriptor)
+        || (tail != null && tail.neverOpened() && !survivor.has(segment.id()))) {
+      hasTwoHistories = true;
+      takenBack
+          .computeIfAbsent(segment.id().number(), unused -> new SegmentCopies(descriptor))
+          .add(holder, copy);
       // It stays an orphaned tail, whose positions readers have seen.
       highestPosition = Math.max(highestPosition, Math.max(segment.start(), copy.held()));
       return;
@@ -82,6 +100,10 @@ final class TopicCopies {
         segments.computeIfAbsent(segment.id().number(), unused -> new SegmentCopies(descriptor));
     found.add(holder, copy);
     latestFirst.add(found);
+    hasTwoHistories |= isOutOfOrder(found);
+    if (descriptor.openedIn().isAfter(lastOpenedIn)) {
+      lastOpenedIn = descriptor.openedIn();
+    }
     lastByKeys.merge(segment.keys(), found, (a, b) -> a.number() > b.number() ? a : b);
     if (!descriptor.hasNames()) {
       descriptor.predecessors().forEach(before -> sealedWithoutNames.add(before.number()));
@@ -97,6 +119,14 @@ final class TopicCopies {
     lastTimestampMillis = Math.max(lastTimestampMillis, found.lastTimestampMillis());
   }
 
+  /** In one history, terms rise with numbers. */
+  private boolean isOutOfOrder(SegmentCopies found) {
+    var lower = segments.lowerEntry(found.number());
+    var higher = segments.higherEntry(found.number());
+    return (lower != null && lower.getValue().isLaterThan(found))
+        || (higher != null && found.isLaterThan(higher.getValue()));
+  }
+
   TopicId topic() {
     return topic;
   }
@@ -104,6 +134,11 @@ final class TopicCopies {
   /** By number. */
   NavigableMap<Long, SegmentCopies> segments() {
     return segments;
+  }
+
+  /** The segments that the live history is known not to have. They are in no other answer. */
+  Collection<SegmentCopies> takenBack() {
+    return takenBack.values();
   }
 
   Collection<SegmentCopies> latestFirst() {
@@ -118,13 +153,24 @@ final class TopicCopies {
     return absent;
   }
 
-  /** A broker deletes only on a committed entry, so the word of one is enough. */
+  /**
+   * A broker deletes only on a committed entry, so the word of one is enough. But that of another
+   * history says nothing of this one's numbers, so then a segment with records is kept.
+   */
   boolean wasDeleted(long segment) {
-    return segment < lowestKept || deleted.contains(segment);
+    SegmentCopies found = segments.get(segment);
+    return (segment < lowestKept || deleted.contains(segment))
+        && !(hasTwoHistories && found != null && found.hasRecords());
   }
 
+  /** Not if the topic went on in a later term: a rollback or a recovery has undone the deletion. */
   boolean wasTopicDeleted() {
-    return lowestKept == Long.MAX_VALUE;
+    return deletedIn != null && !lastOpenedIn.isAfter(deletedIn) && !survivor.outlived(deletedIn);
+  }
+
+  /** Of two topics of one name, that of the history which Raft kept has the later. */
+  Term lastOpenedIn() {
+    return lastOpenedIn;
   }
 
   List<DiskId> holders() {
@@ -170,7 +216,10 @@ final class TopicCopies {
     return sealedWithoutNames;
   }
 
-  /** Of two topics of one name, the later has the higher. It is zero if nothing describes this. */
+  /**
+   * Of two namesakes in one history, the later has the higher. It is zero if nothing describes
+   * this.
+   */
   long layoutVersion() {
     return layoutVersion;
   }
@@ -178,8 +227,10 @@ final class TopicCopies {
   /** The latest, of those that the copies and the survivor have. */
   TopicSettings settings(Optional<Topic> known) {
     long knownVersion = known.map(Topic::settingsVersion).orElse(0L);
+    Term knownTerm = known.map(Topic::term).orElse(Term.NONE);
     return Optional.ofNullable(withLatestSettings)
-        .filter(latest -> latest.settingsVersion() >= knownVersion)
+        .filter(
+            latest -> latest.settingsVersion() >= knownVersion || latest.term().isAfter(knownTerm))
         .map(SegmentDescriptor::settings)
         .orElseGet(() -> known.orElseThrow().settings());
   }

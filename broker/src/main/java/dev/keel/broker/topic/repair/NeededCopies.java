@@ -19,8 +19,10 @@ import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.TailMark;
 import dev.keel.protocol.wire.DataRequest.ConfirmCopies;
 import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies;
+import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies.CurrentSettings;
 import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies.Described;
 import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies.Needed;
 import java.util.ArrayList;
@@ -46,9 +48,11 @@ public final class NeededCopies {
   private final DiskId holder;
   private final List<SegmentId> copies;
   private final List<Described> unheardOf;
+  private final List<SegmentId> empty;
   private final Set<SegmentId> needed = new LinkedHashSet<>();
   private final Set<SegmentId> neverOpened = new LinkedHashSet<>();
-  private final Set<TopicId> owned = new LinkedHashSet<>();
+  private final Map<TopicId, CurrentSettings> owned = new LinkedHashMap<>();
+  private final Map<SegmentId, TailMark> marks = new LinkedHashMap<>();
 
   /** The retained segments whose metadata does not name the holder. */
   private final List<SealedSegment> unlisted = new ArrayList<>();
@@ -61,6 +65,7 @@ public final class NeededCopies {
     this.holder = request.holder();
     this.copies = request.copies();
     this.unheardOf = request.unheardOf();
+    this.empty = request.empty();
   }
 
   /** Must follow a ReadIndex round. */
@@ -113,6 +118,8 @@ public final class NeededCopies {
 
   private void checkCopies(Callback<Needed> done) {
     copies.forEach(this::checkMetadata);
+    copies.forEach(this::noteHistory);
+    empty.forEach(this::noteHistory);
     unheardOf.forEach(copy -> neverOpened.remove(copy.segment().id()));
     Map<DiskId, Map<SegmentId, Long>> questions = new LinkedHashMap<>();
     for (SealedSegment segment : unlisted) {
@@ -138,7 +145,6 @@ public final class NeededCopies {
     if (topic == null) {
       return;
     }
-    owned.add(id.topic());
     if (!topic.hasEverOpened(id)) {
       neverOpened.add(id);
     }
@@ -150,6 +156,22 @@ public final class NeededCopies {
         || topic.rangeOf(id).isPresent()
         || topics.replicaTasks().isCompleting(holder, id)) {
       needed.add(id);
+    }
+  }
+
+  /** What the holder needs to correct a descriptor that is of another history. */
+  private void noteHistory(SegmentId id) {
+    Topic topic = topics.find(id.topic());
+    PossibleTail tail = topics.tails().find(holder, id);
+    if (topic != null) {
+      owned.put(
+          topic.id(), new CurrentSettings(topic.settings(), topic.settingsVersion(), topic.term()));
+    }
+    if (topic == null ? tail != null : !topic.hasEverOpened(id)) {
+      marks.put(id, new TailMark(0, true));
+    } else if (tail != null) {
+      SealedSegment sealed = topics.sealed(id);
+      marks.put(id, new TailMark(sealed == null ? tail.from() : sealed.end(), false));
     }
   }
 
@@ -194,7 +216,7 @@ public final class NeededCopies {
             .map(segment -> new TopicCommand.AddReplicas.Addition(segment.id(), holder))
             .toList();
     additions.forEach(addition -> needed.add(addition.segment()));
-    Needed answer = new Needed(List.copyOf(needed), List.copyOf(owned), List.copyOf(neverOpened));
+    Needed answer = new Needed(List.copyOf(needed), owned, List.copyOf(neverOpened), marks);
     if (additions.isEmpty()) {
       done.ok(answer);
     } else {

@@ -9,6 +9,7 @@ import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.SharedFloor;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,13 @@ final class RecoveryApplier {
         if (topic != null) {
           topics.remove(topic, List.of());
         }
-        topics.replicaTasks().deleteTopic(drop.topic(), drop.holders().stream());
+        topics.replicaTasks().deleteTopic(drop.topic(), topics.term(), drop.holders().stream());
+      }
+      case RecoveryStep.Displace(var id) -> {
+        if (topic != null) {
+          topics.remove(topic, List.of());
+          cancelDeletions(id);
+        }
       }
       case RecoveryStep.Declare declare ->
           declare(
@@ -57,10 +64,14 @@ final class RecoveryApplier {
   /** The survivor's last entries may never have been committed, so they must delete no copy. */
   private void declare(Topic topic, TopicSettings settings) {
     topic.alter(settings, topics.term());
+    cancelDeletions(topic.id());
+  }
+
+  private void cancelDeletions(TopicId topic) {
     ReplicaTaskQueues tasks = topics.replicaTasks();
     for (DiskId replica : tasks.replicasWithTasks()) {
       tasks.tasksOf(replica, ReplicaTaskQueues.Kind.DELETE).keySet().stream()
-          .filter(segment -> segment.topic().equals(topic.id()))
+          .filter(segment -> segment.topic().equals(topic))
           .toList()
           .forEach(segment -> tasks.cancel(replica, segment));
     }

@@ -22,6 +22,10 @@ public sealed interface RecoveryStep {
   @Tag(1)
   record Drop(TopicId topic, List<DiskId> holders) implements RecoveryStep {}
 
+  /** A later topic has its name, but nothing shows that this one was deleted. Its copies stay. */
+  @Tag(5)
+  record Displace(TopicId topic) implements RecoveryStep {}
+
   /** Makes the topic if it is not known, and gives it the latest settings that were found. */
   @Tag(2)
   record Declare(TopicId topic, TopicName name, TopicSettings settings) implements RecoveryStep {}

@@ -1,6 +1,7 @@
 package dev.keel.broker.topic.state;
 
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.wire.DataRequest.AuditCopy;
@@ -130,8 +131,8 @@ public final class ReplicaTaskQueues {
   }
 
   /** Replaces all tasks for a topic by one for each replica concerned: to delete all its copies. */
-  void deleteTopic(TopicId topic, Stream<DiskId> disks) {
-    DeleteCopy everything = new DeleteCopy(new SegmentId(topic, Long.MAX_VALUE), Long.MAX_VALUE);
+  void deleteTopic(TopicId topic, Term now, Stream<DiskId> disks) {
+    DeleteCopy everything = DeleteCopy.ofTopic(topic, now);
     for (DiskId replica : replicasWithTasks()) {
       boolean concerned = false;
       for (Map<SegmentId, ReplicaTask> queue : queuesOf(replica).values()) {

@@ -206,7 +206,7 @@ public final class SealedSegmentIndex {
     return next.results();
   }
 
-  @Nullable SealedSegment find(SegmentId id) {
+  public @Nullable SealedSegment find(SegmentId id) {
     long number = id.number();
     List<SealedSegment> found =
         first(

@@ -251,7 +251,8 @@ public final class Topic {
         gaps.possibleBefore(range),
         0,
         term,
-        range.openedIn());
+        range.openedIn(),
+        null);
   }
 
   public boolean hasOfflineRange(ClusterMap map) {

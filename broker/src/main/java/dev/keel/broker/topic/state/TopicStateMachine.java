@@ -321,7 +321,7 @@ public final class TopicStateMachine {
     deleted = deleted.with(topic.id(), topic.layoutVersion());
     producers.deleted(topic, ends);
     verdicts.discardAllOf(topic.id());
-    replicaTasks.deleteTopic(topic.id(), topic.disks());
+    replicaTasks.deleteTopic(topic.id(), term, topic.disks());
   }
 
   private Result<Done> withSettingsOf(

@@ -271,7 +271,8 @@ class SegmentChainTest {
             List.of(),
             0,
             term,
-            term);
+            term,
+            null);
     for (int i = 0; i < ends.length; i++) {
       var copy = new FenceTopic.Copy(descriptor, summary(ends[i]), ends[i], false, List.of());
       copies.add(DISKS.get(i), new FenceTopic.Copies(List.of(copy), List.of(), 0, null));

@@ -65,6 +65,10 @@ final class LateRollback {
         .getFirst();
   }
 
+  List<String> recordsOf(OrphanedTail tail) {
+    return SimCluster.valuesOf(cluster.await(cluster.admin().readOrphans(tail, tail.from())));
+  }
+
   /** Waits for a vnode to lose its majority, and recovers it. */
   void recover() {
     ClusterStatus status =

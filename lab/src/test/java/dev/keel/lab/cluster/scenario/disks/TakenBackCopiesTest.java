@@ -1,6 +1,5 @@
 package dev.keel.lab.cluster.scenario.disks;
 
-import static dev.keel.lab.cluster.harness.SimCluster.valuesOf;
 import static dev.keel.lab.cluster.scenario.disks.LateRollback.TOPIC;
 import static dev.keel.lab.cluster.scenario.disks.LateRollback.WHILE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -47,7 +46,7 @@ class TakenBackCopiesTest {
     assertThat(cluster.describe(NAMESAKE).id()).isEqualTo(live);
     cluster.acceptPossibleGaps();
     assertThat(cluster.readValues(NAMESAKE, Start.EARLIEST)).containsExactly("live");
-    assertThat(recordsOf(rollback.awaitTail())).containsExactly("taken-back");
+    assertThat(rollback.recordsOf(rollback.awaitTail())).containsExactly("taken-back");
   }
 
   @Test
@@ -66,7 +65,7 @@ class TakenBackCopiesTest {
 
     OrphanedTail tail = rollback.awaitTail();
 
-    assertThat(recordsOf(tail)).containsExactly("resent", "equal");
+    assertThat(rollback.recordsOf(tail)).containsExactly("resent", "equal");
     assertThat(cluster.await(cluster.admin().findResent(tail))).containsExactly(tail.from());
   }
 
@@ -80,9 +79,5 @@ class TakenBackCopiesTest {
     for (String value : values) {
       cluster.await(feed.send(TOPIC, "a", value));
     }
-  }
-
-  private List<String> recordsOf(OrphanedTail tail) {
-    return valuesOf(cluster.await(cluster.admin().readOrphans(tail, tail.from())));
   }
 }

@@ -8,8 +8,8 @@ import dev.keel.client.Start;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,32 +20,24 @@ class TwoHistoriesAndNoSurvivorTest {
   private final LateRollback rollback = new LateRollback(3);
   private final SimCluster cluster = rollback.cluster;
 
-  TwoHistoriesAndNoSurvivorTest() {
-    cluster.createTopic(TOPIC);
-    cluster.publish(TOPIC, "a1");
-    rollback.roll(TOPIC);
-  }
-
   @ParameterizedTest(name = "with a later record: {0}")
   @ValueSource(booleans = {true, false})
-  @ExpectedToFail(bug = 273, with = "[settings]", cases = 2)
   void aRetentionThatWasTakenBackStaysSo(boolean laterRecord) {
+    createTopic();
     rollback.takeBackAndCatch(
         () ->
             cluster.await(cluster.admin().alterTopic(TOPIC, old -> old.withRetention(0, 100_000))),
-        () -> {
-          if (laterRecord) {
-            cluster.publish(TOPIC, "a2");
-          }
-        });
+        () -> publishIf(laterRecord));
 
     recoverWithNoSurvivor();
 
     assertThat(cluster.describe(TOPIC).settings()).as("settings").isEqualTo(TopicSettings.DEFAULT);
   }
 
-  @Test
-  void segmentsThatWereTakenBackStayOrphanedTails() {
+  @ParameterizedTest(name = "with a later record: {0}")
+  @ValueSource(booleans = {true, false})
+  void segmentsThatWereTakenBackStayOrphanedTails(boolean laterRecord) {
+    createTopic();
     rollback.takeBackAndCatch(
         () -> {
           for (int leaders = 0; leaders < 4; leaders++) {
@@ -55,7 +47,7 @@ class TwoHistoriesAndNoSurvivorTest {
             cluster.publish(TOPIC, "a-taken-back");
           }
         },
-        () -> cluster.publish(TOPIC, "a2"));
+        () -> publishIf(laterRecord));
 
     recoverWithNoSurvivor();
 
@@ -63,8 +55,51 @@ class TwoHistoriesAndNoSurvivorTest {
     cluster.publish(TOPIC, "a3");
     assertThat(cluster.readValues(TOPIC, Start.EARLIEST))
         .as("records")
-        .containsExactly("a1", "a2", "a3");
+        .isEqualTo(laterRecord ? List.of("a1", "a2", "a3") : List.of("a1", "a3"));
     cluster.awaitStatus(status -> status.orphanedTails().size() == 4);
+  }
+
+  @ParameterizedTest(name = "its segment has an earlier record: {0}")
+  @ValueSource(booleans = {true, false})
+  void theEndOfASegmentThatWasTakenBackStaysAnOrphanedTail(boolean earlierRecord) {
+    createTopic();
+    publishIf(earlierRecord);
+    rollback.takeBackAndCatch(() -> cluster.publish(TOPIC, "a-taken-back"), () -> {});
+
+    recoverWithNoSurvivor();
+
+    cluster.acceptPossibleGaps();
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST))
+        .contains("a1")
+        .doesNotContain("a-taken-back");
+    assertThat(rollback.recordsOf(rollback.awaitTail())).containsExactly("a-taken-back");
+  }
+
+  @Test
+  void aTopicThatWasTakenBackStaysAnOrphanedTail() {
+    rollback.takeBackAndCatch(
+        () -> {
+          cluster.createTopic(TOPIC);
+          cluster.publish(TOPIC, "a-taken-back");
+        },
+        () -> {});
+
+    recoverWithNoSurvivor();
+
+    assertThat(cluster.await(cluster.admin().listTopics())).doesNotContain(TOPIC);
+    assertThat(rollback.recordsOf(rollback.awaitTail())).containsExactly("a-taken-back");
+  }
+
+  private void createTopic() {
+    cluster.createTopic(TOPIC);
+    cluster.publish(TOPIC, "a1");
+    rollback.roll(TOPIC);
+  }
+
+  private void publishIf(boolean wanted) {
+    if (wanted) {
+      cluster.publish(TOPIC, "a2");
+    }
   }
 
   /** The cluster grows until the topic's vnode has left the witness, which keeps its copies. */
