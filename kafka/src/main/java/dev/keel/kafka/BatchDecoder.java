@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.record.internal.DefaultRecord;
@@ -96,7 +97,11 @@ final class BatchDecoder {
       int limit = decompressedBytesLeft;
       // A batch that fails has used up the limit, so a request cannot repeat the work.
       decompressedBytesLeft = 0;
-      body = BoundedDecompression.decompress(batch.compressionType(), body, limit);
+      try {
+        body = BoundedDecompression.decompress(batch.compressionType(), body, limit);
+      } catch (RecordTooLargeException tooLarge) {
+        throw limit < MAX_DECOMPRESSED_BYTES ? crowdedOut() : tooLarge;
+      }
       decompressedBytesLeft = limit - body.remaining();
       heapBytes = body.remaining();
     }
@@ -109,7 +114,7 @@ final class BatchDecoder {
     IntStream.Builder hashes = IntStream.builder();
     boolean ofAll = DecodedBatch.beginsLaterEpoch(batch.producerEpoch(), batch.baseSequence());
     while (body.hasRemaining()) {
-      TimedRecord read = readRecord(body, batch.baseTimestamp());
+      TimedRecord read = readRecord(body, batch.baseTimestamp(), elementsBefore > 0);
       decoded.add(read.record());
       long hash = read.addTo(ofRecord.reset()).getAsLong();
       contents.putLong(hash);
@@ -137,14 +142,16 @@ final class BatchDecoder {
         heapBytes);
   }
 
-  private TimedRecord readRecord(ByteBuffer body, long baseTimestamp) {
+  private TimedRecord readRecord(ByteBuffer body, long baseTimestamp, boolean afterOtherBatches) {
     int start = body.position();
     requireWithinLimit(ByteUtils.readVarint(body) - (long) FRAMING_BYTES);
     DefaultRecord read = DefaultRecord.readFrom(body.position(start), 0, baseTimestamp, 0, null);
     elements += 1 + read.headers().length;
     if (elements > MAX_RECORDS_AND_HEADERS) {
-      throw new RecordTooLargeException(
-          "A request may hold " + MAX_RECORDS_AND_HEADERS + " records and headers.");
+      throw afterOtherBatches
+          ? crowdedOut()
+          : new RecordTooLargeException(
+              "A request may hold " + MAX_RECORDS_AND_HEADERS + " records and headers.");
     }
     if (read.headers().length > NewRecord.MAX_HEADERS) {
       throw new InvalidRecordException(
@@ -157,6 +164,14 @@ final class BatchDecoder {
         new NewRecord(bytesOf(read.key()), bytesOf(read.value()), textOf(read.headers()));
     requireWithinLimit(RecordPacker.sizeOf(record));
     return new TimedRecord(record, read.timestamp());
+  }
+
+  /**
+   * Producers retry this. The first batch of a request has the whole limits, so one gets through.
+   */
+  private static ApiException crowdedOut() {
+    return new NotEnoughReplicasException(
+        "The request's other batches have used up its limits: send this one again.");
   }
 
   private void requireWithinLimit(long recordBytes) {

@@ -2,9 +2,12 @@ package dev.keel.kafka;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collections;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -25,5 +28,29 @@ class BatchDecoderTest {
     assertThatThrownBy(() -> new BatchDecoder(1 << 20).decode(batch))
         .isInstanceOf(InvalidRecordException.class)
         .hasMessage("A record may have at most 1000 headers.");
+  }
+
+  @Test
+  void aBatchThatOthersHaveCrowdedOutMayBeRetried() {
+    var decoder = new BatchDecoder(1 << 20);
+    assertThatThrownBy(() -> decoder.decode(zeros(17, 1_000_000)))
+        .isInstanceOf(RecordTooLargeException.class);
+
+    assertThatThrownBy(() -> decoder.decode(zeros(1, 1))).isInstanceOf(RetriableException.class);
+  }
+
+  @Test
+  void andSoMayOneThatIsBeyondTheirNumberOfRecords() {
+    var decoder = new BatchDecoder(1 << 20);
+    decoder.decode(zeros(200_000, 1));
+
+    assertThatThrownBy(() -> decoder.decode(zeros(1, 1))).isInstanceOf(RetriableException.class);
+  }
+
+  private static MemoryRecords zeros(int records, int bytesEach) {
+    var record = new SimpleRecord(0, new byte[0], new byte[bytesEach]);
+    return MemoryRecords.withRecords(
+        Compression.gzip().build(),
+        Collections.nCopies(records, record).toArray(SimpleRecord[]::new));
   }
 }
