@@ -11,13 +11,12 @@ import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.topic.TopicLayout;
 import dev.keel.protocol.topic.TopicName;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.NavigableSet;
 
 /**
  * Assigns the topics' current ranges evenly among members, moving as few as it can, like Kafka's
@@ -29,11 +28,11 @@ final class Assignor {
   private static final class Slot {
     final TopicName topic;
     final KeyRange range;
-    final Set<Integer> subscribers;
+    final NavigableSet<Integer> subscribers;
     int target = -1;
     boolean leaving;
 
-    Slot(TopicName topic, KeyRange range, Set<Integer> subscribers) {
+    Slot(TopicName topic, KeyRange range, NavigableSet<Integer> subscribers) {
       this.topic = topic;
       this.range = range;
       this.subscribers = subscribers;
@@ -47,11 +46,11 @@ final class Assignor {
   private final Map<TopicName, Map<Integer, OwnedKeys>> byTopic = new HashMap<>();
 
   private final Map<TopicName, KeySet> owned = new HashMap<>();
-  private final int[] load;
+  private final MemberLoads loads;
 
   private Assignor(List<Member> members) {
     this.members = members;
-    this.load = new int[members.size()];
+    this.loads = new MemberLoads(members.size());
     for (int i = 0; i < members.size(); i++) {
       for (OwnedKeys ownedKeys : members.get(i).ownedKeys()) {
         byTopic
@@ -66,6 +65,7 @@ final class Assignor {
       List<Member> members, List<SubscribedTopic> subscribedTopics, Generation generation) {
     Assignor assignor = new Assignor(members);
     subscribedTopics.forEach(subscribedTopic -> assignor.keepWithOwners(subscribedTopic.layout()));
+    assignor.loads.sort();
     assignor.assignUnowned();
     assignor.balance();
     return assignor.assignedMembers(generation);
@@ -80,13 +80,15 @@ final class Assignor {
     if (subscribers == null) {
       return;
     }
-    StepFunction owners = StepFunction.NONE;
-    for (var subscriber : subscribers.entrySet()) {
-      owners = owners.max(subscriber.getValue().keys().at(subscriber.getKey()));
-    }
+    StepFunction owners =
+        StepFunction.maxOf(
+            subscribers.entrySet().stream()
+                .map(subscriber -> subscriber.getValue().keys().at(subscriber.getKey()))
+                .toList());
+    NavigableSet<Integer> byLoad = loads.orderOf(subscribers.keySet());
     owned.put(topic, new KeySet(owners));
     for (KeyRange range : layout.assignableRanges()) {
-      Slot slot = new Slot(topic, range, subscribers.keySet());
+      Slot slot = new Slot(topic, range, byLoad);
       slots.add(slot);
       KeySet.of(range).select(owners).present().stream()
           .findFirst()
@@ -100,7 +102,9 @@ final class Assignor {
   }
 
   private void assignUnowned() {
-    slots.stream().filter(slot -> slot.target < 0).forEach(slot -> give(slot, leastLoaded(slot)));
+    slots.stream()
+        .filter(slot -> slot.target < 0)
+        .forEach(slot -> give(slot, slot.subscribers.first()));
   }
 
   /**
@@ -112,9 +116,9 @@ final class Assignor {
     for (boolean moved = true; moved; ) {
       moved = false;
       for (Slot slot : leavingFirst) {
-        int other = leastLoaded(slot);
-        if (load[slot.target] > load[other] + 1) {
-          load[slot.target]--;
+        int other = slot.subscribers.first();
+        if (loads.of(slot.target) > loads.of(other) + 1) {
+          loads.add(slot.target, -1);
           give(slot, other);
           moved = true;
         }
@@ -151,10 +155,6 @@ final class Assignor {
 
   private void give(Slot slot, int member) {
     slot.target = member;
-    load[member]++;
-  }
-
-  private int leastLoaded(Slot slot) {
-    return Collections.min(slot.subscribers, Comparator.comparingInt(member -> load[member]));
+    loads.add(member, 1);
   }
 }
