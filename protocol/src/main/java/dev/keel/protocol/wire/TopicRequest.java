@@ -45,7 +45,7 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
     return Ring.hashOf(topic().value());
   }
 
-  /** Asks how many topics the vnode of this name has deleted, which a creation must quote. */
+  /** Asks for a count that rises whenever this name is deleted, which a creation must quote. */
   @Tag(201)
   record CountDeletions(TopicName topic) implements TopicRequest<CountDeletions.Count> {
     public record Count(long deletions) {}

@@ -273,7 +273,9 @@ public final class TopicLeader {
   private void serve(TopicRequest<?> request, Callback<?> done) {
     switch (request) {
       case CountDeletions count ->
-          count.replyTo(done).ok(new CountDeletions.Count(context.topics().deleted().count()));
+          count
+              .replyTo(done)
+              .ok(new CountDeletions.Count(context.topics().deleted().countFor(count.topic())));
       case CreateTopic create -> create(create, create.replyTo(done));
       case AlterTopic alter -> alter(alter, alter.replyTo(done));
       case TopicRequest.ResumeRetention resume -> retention.resume(resume, resume.replyTo(done));

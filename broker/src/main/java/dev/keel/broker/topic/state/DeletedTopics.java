@@ -1,6 +1,8 @@
 package dev.keel.broker.topic.state;
 
+import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.TopicName;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,11 +15,15 @@ import java.util.List;
  *
  * @param count how many topics the vnode has ever deleted
  * @param forgottenUpTo no deleted topic that {@code latest} lacks had a higher layout version
+ * @param countByName for each bucket of names, the count at its last deletion. Empty if that is
+ *     taken to be {@code count} for all
  */
-public record DeletedTopics(long count, long forgottenUpTo, List<Deleted> latest) {
-  public static final DeletedTopics NONE = new DeletedTopics(0, 0, List.of());
+public record DeletedTopics(
+    long count, long forgottenUpTo, List<Deleted> latest, List<Long> countByName) {
+  public static final DeletedTopics NONE = new DeletedTopics(0, 0, List.of(), List.of());
 
   static final int REMEMBERED = 256;
+  private static final int BUCKETS = 64;
 
   /** A topic, with the last layout version that it had. */
   public record Deleted(TopicId id, long layoutVersion) {}
@@ -28,7 +34,15 @@ public record DeletedTopics(long count, long forgottenUpTo, List<Deleted> latest
         || latest.stream().anyMatch(deleted -> deleted.id().equals(topic));
   }
 
-  DeletedTopics with(TopicId topic, long layoutVersion) {
+  /** Rises with each deletion of this name, and with few of other names. */
+  public long countFor(TopicName name) {
+    return countByName.isEmpty() ? count : countByName.get(bucketOf(name));
+  }
+
+  DeletedTopics with(TopicName name, TopicId topic, long layoutVersion) {
+    List<Long> counts =
+        new ArrayList<>(countByName.isEmpty() ? Collections.nCopies(BUCKETS, count) : countByName);
+    counts.set(bucketOf(name), count + 1);
     List<Deleted> kept = new ArrayList<>(latest);
     kept.add(new Deleted(topic, layoutVersion));
     long forgotten = forgottenUpTo;
@@ -37,12 +51,16 @@ public record DeletedTopics(long count, long forgottenUpTo, List<Deleted> latest
       kept.remove(oldest);
       forgotten = Math.max(forgotten, oldest.layoutVersion());
     }
-    return new DeletedTopics(count + 1, forgotten, List.copyOf(kept));
+    return new DeletedTopics(count + 1, forgotten, List.copyOf(kept), List.copyOf(counts));
   }
 
   /** The survivor of a recovery may have missed any deletion. */
   DeletedTopics afterRecovery(long counterFloor) {
     return new DeletedTopics(
-        Math.max(count, counterFloor), Math.max(forgottenUpTo, counterFloor), List.of());
+        Math.max(count, counterFloor), Math.max(forgottenUpTo, counterFloor), List.of(), List.of());
+  }
+
+  private static int bucketOf(TopicName name) {
+    return Math.floorMod(Ring.hashOf(name.value()), BUCKETS);
   }
 }

@@ -271,7 +271,7 @@ public final class TopicStateMachine {
               ErrorCode.CONFLICT,
               "Topic '" + create.topic() + "' exists with other settings: alter it instead.");
     }
-    if (create.deletions() != deleted.count()) {
+    if (create.deletions() != deleted.countFor(create.topic())) {
       return Result.refused(
           ErrorCode.CONFLICT,
           "A topic was deleted while '"
@@ -318,7 +318,7 @@ public final class TopicStateMachine {
   void remove(Topic topic, List<CopySummary> ends) {
     byName.remove(topic.name());
     byId.remove(topic.id());
-    deleted = deleted.with(topic.id(), topic.layoutVersion());
+    deleted = deleted.with(topic.name(), topic.id(), topic.layoutVersion());
     producers.deleted(topic, ends);
     verdicts.discardAllOf(topic.id());
     replicaTasks.deleteTopic(topic.id(), term, topic.disks());

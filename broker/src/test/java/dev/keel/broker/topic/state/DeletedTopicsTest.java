@@ -3,6 +3,7 @@ package dev.keel.broker.topic.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.TopicName;
 import org.junit.jupiter.api.Test;
 
 class DeletedTopicsTest {
@@ -14,7 +15,7 @@ class DeletedTopicsTest {
     DeletedTopics deleted = DeletedTopics.NONE;
     for (int i = 0; i < topics; i++) {
       long version = 1 + i * 7L % topics;
-      deleted = deleted.with(new TopicId(version), version);
+      deleted = deleted.with(new TopicName("t" + i), new TopicId(version), version);
     }
 
     assertThat(deleted.latest()).hasSize(DeletedTopics.REMEMBERED);
