@@ -288,11 +288,18 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [286](bugs/286-republish-after-a-recovery.md) | After a late rollback and a vnode's recovery, `orphans republish` stores resent records twice | fixed |
 | [287](bugs/287-padding-congests-a-narrow-link.md) | The padding of pings stalled brokers on very narrow links | fixed |
 | [288](bugs/288-recovery-loops-on-a-large-namesake.md) | A recovery began again for ever if a taken-back namesake had very many segments | fixed |
+| [289](bugs/289-missed-brokers-use-the-copies.md) | Brokers that a restore never stopped took the copies for their peers | fixed |
+| [290](bugs/290-replaced-majority.md) | A majority that was to be off can acknowledge records that are lost | **open** |
+| [291](bugs/291-restarts-use-up-the-reserve.md) | On disks that something else keeps full, restarts use up the reserve | **open** |
 | [292](bugs/292-missing-right-taken-for-an-outage.md) | Under a token without `describe:cluster`, the status reported a false outage | fixed |
 | [294](bugs/294-close-takes-97-seconds.md) | In an outage, a Java client with a subscription took 97 s to close | fixed |
 | [295](bugs/295-follow-handler-stops-the-client.md) | A checked exception from a `follow` handler stopped the whole Java client | fixed |
 | [296](bugs/296-quota-expels-a-grpc-member.md) | A gRPC member was expelled while its request waited for the token's quota | fixed |
 | [297](bugs/297-quota-fails-keel-consume.md) | Under a quota, `keel consume` failed on a healthy cluster | fixed |
+| [300](bugs/300-member-rejoins-at-latest.md) | After a recovery or a restore, a running member that had begun at `latest` skipped records | fixed |
+| [301](bugs/301-tiny-kafka-records-called-too-large.md) | Kafka's listener failed tiny records for good as too large | fixed |
+| [302](bugs/302-put-of-a-new-topic-gets-404.md) | The deletions of other topics starved a creation, and HTTP then said "create it first" | fixed |
+| [305](bugs/305-one-rebalance-deposes-leaders.md) | One join to a large group stalled the control loops, and deposed leaders | fixed |
 
 ## Before the numbered list
 

@@ -44,6 +44,7 @@ export class Membership {
   /** Joins, unless it is a member, and sends heartbeats for so long from then. */
   async keepFor(durationMs: number): Promise<void> {
     this.#current ??= await this.#brokers.call(Keel.Join, this.#join, this.left);
+    this.#join.again = true;
     this.endHeartbeatsIn(durationMs);
   }
 

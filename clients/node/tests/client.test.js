@@ -70,7 +70,10 @@ async function scriptedConsumer(context, errors, options) {
   const membership = (_, respond) => respond(null, { member: {}, token: {} });
   const server = new Server();
   server.addService(Keel, {
-    Join: membership,
+    Join(call, respond) {
+      broker.lastJoin = call.request;
+      membership(call, respond);
+    },
     Heartbeat(call, respond) {
       broker.heartbeats++;
       membership(call, respond);
@@ -109,6 +112,17 @@ test("a commit that can never be decided does not succeed when it is retried", a
 
   await assert.rejects(consumer.commit(), { outcome: "unknown" });
   await assert.rejects(consumer.commit(), { outcome: "unknown" });
+});
+
+test("only a later join says that it is one", async (context) => {
+  const { consumer, broker } = await scriptedConsumer(context, ["UNKNOWN_MEMBER refused"]);
+  assert.ok(!broker.lastJoin.again);
+
+  await consumer.poll();
+  await consumer.commit();
+  await consumer.poll();
+
+  assert.ok(broker.lastJoin.again);
 });
 
 test("a bad argument fails alone, and an array may be reused once it is sent", async () => {

@@ -46,6 +46,7 @@ class Consumer:
         self._max_poll_interval = max_poll_interval
         self._skip_expired = skip_expired
         self._membership = brokers.call("Keel.Join", join)
+        self._join.again = True
         self._cursor = ""
         self._uncommitted = self._revoking = False
         self._undecided_commit = None

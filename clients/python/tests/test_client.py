@@ -26,10 +26,12 @@ class ScriptedBroker(grpc.GenericRpcHandler):
     def service(self, details):
         method = details.method.rpartition("/")[2]
         return grpc.stream_stream_rpc_method_handler(
-            lambda requests, call: (self._answer(method, call) for _ in requests)
+            lambda requests, call: (self._answer(method, each, call) for each in requests)
         )
 
-    def _answer(self, method, call):
+    def _answer(self, method, request, call):
+        if method == "Join":
+            self.last_join = keel_pb2.JoinRequest.FromString(request)
         self.joins += method == "Join"
         self.heartbeats += method == "Heartbeat"
         if method == "Produce":
@@ -84,6 +86,13 @@ class ClientTest(unittest.TestCase):
 
         consumer.poll()
         self.assertIs(consumer.commit(), True)
+
+    def test_only_a_later_join_says_that_it_is_one(self):
+        consumer = self.consumer_with_a_record("UNKNOWN_MEMBER refused")
+        self.assertFalse(self.broker.last_join.again)
+        consumer.commit()
+        consumer.poll()
+        self.assertTrue(self.broker.last_join.again)
 
     def test_a_second_loop_cannot_commit_the_batch_that_the_first_left(self):
         consumer = self.connect().consumer("billing", ["arrivals"])

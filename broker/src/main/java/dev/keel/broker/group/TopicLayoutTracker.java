@@ -6,6 +6,7 @@ import dev.keel.broker.group.state.GroupStateMachine;
 import dev.keel.broker.group.state.SubscribedTopic;
 import dev.keel.broker.limits.RequestWaits;
 import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.common.Outcome;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.cursor.StartPosition;
@@ -96,6 +97,11 @@ final class TopicLayoutTracker {
           RequestWaits.TOPIC_LAYOUT,
           done.delegateFailure(
               layout -> done.ok(new GroupChange.Admit.Subscription(layout, null))));
+    } else if (join.again() && join.start() instanceof StartPosition.Latest) {
+      done.refuse(
+          ErrorCode.NO_SUCH_GROUP,
+          "Group '%s' no longer has a cursor in '%s', and to begin at the latest record again would skip some: start a member from earliest or a time."
+              .formatted(join.group(), topic));
     } else if (join.start() instanceof StartPosition.From(DecodedCursor cursor)) {
       // The cursor is decoded here, or every topic would be sent the positions of all the others.
       router.call(

@@ -54,7 +54,11 @@ record MemberEndpoints(GroupCalls calls) {
     return PendingResponse.changing(
         calls
             .join(
-                request.name("group"), topics, ReadEndpoint.startIn(body), request.caller().owner())
+                request.name("group"),
+                topics,
+                ReadEndpoint.startIn(body),
+                request.caller().owner(),
+                false)
             .thenApply(MembershipResponse::of));
   }
 

@@ -106,7 +106,8 @@ record KeelService(GroupCalls calls) {
             request.getGroup(),
             request.getTopicsList(),
             RecordMessages.startOf(request.getStart()),
-            caller.owner())
+            caller.owner(),
+            request.getAgain())
         .thenApply(assignment -> membershipOf(request.getGroup(), assignment));
   }
 

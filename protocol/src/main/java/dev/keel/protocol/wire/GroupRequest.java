@@ -39,6 +39,9 @@ public sealed interface GroupRequest<R> extends VnodeRequest<R> {
    *     that may have been its own. So a late copy brings back neither a member nor a deleted group
    * @param owner whose share of the vnode a new group takes. A gateway names its caller's, and for
    *     any other client the broker sets it
+   * @param again whether the same consumer has been a member before. If the group has since lost a
+   *     topic's cursor, as in a restore, a start at the latest record is then refused, since it
+   *     would skip records
    */
   @Tag(301)
   record Join(
@@ -47,7 +50,8 @@ public sealed interface GroupRequest<R> extends VnodeRequest<R> {
       List<TopicName> topics,
       StartPosition start,
       Generation seen,
-      @Nullable String owner)
+      @Nullable String owner,
+      boolean again)
       implements GroupRequest<Assignment> {
     public static final int MAX_TOPICS = 1000;
 
@@ -63,15 +67,20 @@ public sealed interface GroupRequest<R> extends VnodeRequest<R> {
 
     /** A join that has seen no generation yet. */
     public Join(GroupName group, long nonce, List<TopicName> topics, StartPosition start) {
-      this(group, nonce, topics, start, Generation.NONE, null);
+      this(group, nonce, topics, start, Generation.NONE, null, false);
     }
 
     public Join having(Generation current) {
-      return new Join(group, nonce, topics, start, current, owner);
+      return new Join(group, nonce, topics, start, current, owner, again);
     }
 
     public Join by(@Nullable String joiner) {
-      return new Join(group, nonce, topics, start, seen, joiner);
+      return new Join(group, nonce, topics, start, seen, joiner, again);
+    }
+
+    /** The same consumer's join as a new member. */
+    public Join repeated(long newNonce) {
+      return new Join(group, newNonce, topics, start, Generation.NONE, owner, true);
     }
   }
 

@@ -272,7 +272,7 @@ final class ConsumerMembership implements ClientSession.Resource, PollDispatcher
     restarted = true;
     dispatcher.clear();
     dispatcher.interrupt();
-    join = new Join(join.group(), session.loop().random().nextLong(), join.topics(), join.start());
+    join = join.repeated(session.loop().random().nextLong());
   }
 
   private void leave(MemberSession ended) {

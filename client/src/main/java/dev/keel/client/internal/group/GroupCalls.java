@@ -41,19 +41,20 @@ public final class GroupCalls {
   }
 
   public CompletableFuture<Assignment> join(String group, List<String> topics, Start start) {
-    return join(group, topics, start, null);
+    return join(group, topics, start, null, false);
   }
 
   /** {@code owner} is that of the caller's access token, and is charged for a new group. */
   public CompletableFuture<Assignment> join(
-      String group, List<String> topics, Start start, @Nullable String owner) {
+      String group, List<String> topics, Start start, @Nullable String owner, boolean again) {
     requireNonNull(group);
     StartPosition position = StartPositions.of(start);
     List<String> names = List.copyOf(topics);
     return session.submit(
-        done ->
-            JoinOperation.run(
-                session, joinRequest(session, group, names, position).by(owner), done));
+        done -> {
+          var join = joinRequest(session, group, names, position).by(owner);
+          JoinOperation.run(session, again ? join.repeated(join.nonce()) : join, done);
+        });
   }
 
   /** Extends the member's session by ten seconds, and gives its current token. */

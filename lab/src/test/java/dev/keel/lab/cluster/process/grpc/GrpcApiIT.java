@@ -156,6 +156,19 @@ class GrpcApiIT {
   }
 
   @Test
+  void aMemberThatJoinsAgainDoesNotMakeItsGroupAtLatest() {
+    first.createTopic("rejoined");
+    var join = JoinRequest.newBuilder().setGroup("gone").addTopics("rejoined").setStart("latest");
+    JoinRequest again = join.clone().setAgain(true).build();
+
+    assertThat(failureOf(() -> first.keel.join(again)))
+        .isEqualTo("NOT_FOUND NO_SUCH_GROUP refused");
+
+    assertThat(first.keel.join(join.build()).hasMember()).isTrue();
+    assertThat(first.keel.join(again).hasMember()).isTrue();
+  }
+
+  @Test
   void aProducerThatReadsNoResponsesIsHeldBackAndOthersAreNot() throws Exception {
     first.createTopic("flooded");
     first.createTopic("beside");

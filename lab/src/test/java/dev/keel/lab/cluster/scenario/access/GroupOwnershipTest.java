@@ -41,7 +41,7 @@ class GroupOwnershipTest {
 
     CompletableFuture<Assignment> join;
     do {
-      join = flood.join(names.next(), List.of("arrivals"), start, "tenant");
+      join = flood.join(names.next(), List.of("arrivals"), start, "tenant", false);
       cluster.runUntil(join::isDone);
     } while (!join.isCompletedExceptionally());
 

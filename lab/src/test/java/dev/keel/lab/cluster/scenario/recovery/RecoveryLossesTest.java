@@ -136,6 +136,22 @@ class RecoveryLossesTest {
   }
 
   @Test
+  void aMemberThatBeganAtLatestDoesNotMakeItsLostGroupAgainThere() {
+    String group = vnode.inside("billing");
+    String topic = vnode.outside("berths");
+    cluster.createTopic(topic);
+    var member = cluster.await(cluster.client().join(group, List.of(topic), Start.LATEST));
+    vnode.loseAll();
+    vnode.publish(topic, "a1");
+    vnode.recover();
+    cluster.runFor(WAIT);
+
+    assertThat(cluster.awaitFailure(member.poll(9, WAIT)).message()).contains("would skip");
+    assertThat(SimCluster.valuesOf(cluster.await(join(group, topic).poll(9, WAIT)).records()))
+        .containsExactly("a1");
+  }
+
+  @Test
   void aReaderIsToldOfASegmentWithNoCopyLeftWhichReturnsAsOrphanedRecords() {
     vnode.leaveSurvivorBehind();
     List<SimBroker> holders =
