@@ -273,13 +273,13 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [270](bugs/270-blocked-log-keeps-a-broker-running.md) | A broker that had to stop ran on while its standard error was blocked | fixed |
 | [271](bugs/271-recovery-takes-a-taken-back-retention.md) | A vnode's recovery brings back a retention that a late rollback had taken back | fixed |
 | [272](bugs/272-recovery-prefers-taken-back-segments.md) | A vnode's recovery drops the newest records for a segment that a late rollback had taken back | fixed |
-| [273](bugs/273-two-histories-and-no-survivor.md) | A vnode's recovery with no survivor prefers a history that a late rollback had taken back | **open** |
-| [274](bugs/274-kafkajs-resend-under-new-numbers.md) | An idempotent KafkaJS send is stored twice when it is resent under the next numbers | **open** |
+| [273](bugs/273-two-histories-and-no-survivor.md) | A vnode's recovery with no survivor prefers a history that a late rollback had taken back | fixed |
+| [274](bugs/274-kafkajs-resend-under-new-numbers.md) | An idempotent KafkaJS send was stored twice when it was resent under the next numbers | fixed |
 | [275](bugs/275-republish-of-a-taken-back-segment.md) | `orphans republish` refuses a tail whose segment began after a restart that was taken back | fixed |
-| [276](bugs/276-kafkajs-falls-behind-its-notes.md) | After one paused broker an idempotent KafkaJS producer never sends again | **open** |
+| [276](bugs/276-kafkajs-falls-behind-its-notes.md) | After one paused broker an idempotent KafkaJS producer never sent again | fixed |
 | [277](bugs/277-recovery-prefers-a-taken-back-namesake.md) | A vnode's recovery replaces a live topic with a namesake that a late rollback had taken back | fixed |
 | [278](bugs/278-two-slow-disks-of-a-vnode.md) | A vnode with two very slow disks takes minutes to move its segments off them | **open** |
-| [279](bugs/279-sarama-hangs-at-a-failed-batch.md) | After a long outage an idempotent Sarama producer can still hang | **open** |
+| [279](bugs/279-sarama-hangs-at-a-failed-batch.md) | After a long outage an idempotent Sarama producer could still hang | fixed |
 | [280](bugs/280-gateways-stall-at-one-cut-link.md) | With one link cut, the gateways at its two ends stall some topics for as long as the cut lasts | **open** |
 | [281](bugs/281-removed-broker-still-rejoins.md) | A removed broker still joined again, if the missed broker had found its disk sound | fixed |
 | [282](bugs/282-new-client-among-dead-brokers.md) | A new client waited 3 s while three of nine brokers were down | fixed |
@@ -292,6 +292,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [290](bugs/290-replaced-majority.md) | A majority that was to be off can acknowledge records that are lost | **open** |
 | [291](bugs/291-restarts-use-up-the-reserve.md) | On disks that something else keeps full, restarts use up the reserve | **open** |
 | [292](bugs/292-missing-right-taken-for-an-outage.md) | Under a token without `describe:cluster`, the status reported a false outage | fixed |
+| [293](bugs/293-kafkajs-reports-records-it-never-sent.md) | KafkaJS reported records as stored that it had never sent | fixed |
 | [294](bugs/294-close-takes-97-seconds.md) | In an outage, a Java client with a subscription took 97 s to close | fixed |
 | [295](bugs/295-follow-handler-stops-the-client.md) | A checked exception from a `follow` handler stopped the whole Java client | fixed |
 | [296](bugs/296-quota-expels-a-grpc-member.md) | A gRPC member was expelled while its request waited for the token's quota | fixed |
@@ -299,6 +300,8 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [300](bugs/300-member-rejoins-at-latest.md) | After a recovery or a restore, a running member that had begun at `latest` skipped records | fixed |
 | [301](bugs/301-tiny-kafka-records-called-too-large.md) | Kafka's listener failed tiny records for good as too large | fixed |
 | [302](bugs/302-put-of-a-new-topic-gets-404.md) | The deletions of other topics starved a creation, and HTTP then said "create it first" | fixed |
+| [303](bugs/303-recovery-repeats-a-taken-back-deletion.md) | A vnode's recovery deletes a live topic, by a deletion that a late rollback had taken back | fixed |
+| [304](bugs/304-recovery-repeats-a-taken-back-expiry.md) | A vnode's recovery drops live records, by an expiry that a late rollback had taken back | fixed |
 | [305](bugs/305-one-rebalance-deposes-leaders.md) | One join to a large group stalled the control loops, and deposed leaders | fixed |
 
 ## Before the numbered list
