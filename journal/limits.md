@@ -152,7 +152,7 @@ two [at 100 brokers](failure-detector.md), 32 s in [the three stories](the-three
 | Planning may stall the root's leader at 400 brokers | fixed | 190: `PlanningAtScaleTest` |
 | A cut of two brokers drew 100,000 look-ups a second from 19,000 groups | fixed | 191: `RetriesDuringACutTest`. The commit that never ended was a mistake of the scoring |
 | Some partial cuts, such as a dead broker and one cut link, stall produces for as long as they last | fixed | 202: `CutLinksTest`. A vnode of which no two replicas reach each other still waits, since it has no majority |
-| The gateways at the two ends of a cut link stall | open | 280: `GatewayAtACutLinkTest` |
+| The gateways at the two ends of a cut link stall | fixed | 280: `GatewayAtACutLinkTest`, `GatewayTunnelTest` |
 | With every disk full and 1,500 topics failing over, reads timed out for 50 s | fixed | 183: `FullClusterStallTest` |
 | Random runs of a vnode's recovery lacked records | open | Of about 500, two had lost every replica of a segment, one of them silently (171, since fixed). In four, a fresh minority had acknowledged records (83), and was then given up |
 | After a recovery commits may move back, an empty topic or settings be lost, and a deletion be undone | no bug | Every promise is for one bad disk at a time, and B1 for a surviving majority. An entry that only the two lost replicas had leaves the survivor as if it had never been made, so nothing can bring it back. The vnode answers nothing until an operator has been shown these losses, and has accepted them |

@@ -10,4 +10,4 @@ not help a join. Having the leader step down would only move the cut to another 
 
 **Chosen.** A route that cannot reach the leader asks a replica who leads, as before. If that replica still follows the
 same leader, calls go through it, one hop and one attempt each, until the direct link is back or an attempt fails. The
-leader's ReadIndex round still begins after the request arrives, so no answer rests on the relay. Clients do not relay.
+leader's ReadIndex round still begins after the request arrives, so no answer rests on the relay. Clients do not relay, but [gateways tunnel](bugs/280-gateways-stall-at-one-cut-link.md).

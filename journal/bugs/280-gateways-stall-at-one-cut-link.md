@@ -1,4 +1,4 @@
-# 280. With one link cut, the gateways at its two ends stall some topics for as long as the cut lasts
+# 280. With one link cut, the gateways at its two ends stalled some topics for as long as the cut lasted
 
 **Showed:** on three real brokers, with the link between two of them cut for 40 s, or dropping full packets. Clients reached all three, and all three said that they were ready. Nothing was lost, and no answer was wrong.
 
@@ -8,22 +8,16 @@
 
 **Found by:** a tester of the fixes of [249](249-mtu-black-hole.md) and 250.
 
-**Cause:** a gateway calls the cluster through a plain client in its broker's process, so it shares the cut, and clients do not relay. A writer that reaches one follower stays, and so does a vnode's leader.
+**Cause:** a gateway calls the cluster through a plain client in its broker's process, so it shares the cut, and clients did not relay. A writer that reaches one follower stays, and so does a vnode's leader.
 A gateway sends its callers elsewhere only if its broker is in a minority or hears nobody.
 
-**Open:** no fix is in the code. One was built for a roster of three: a broker whose connection to a peer is down, and whose probes of it have succeeded only through the third for 3 s, calls itself degraded.
-Both ends do, so writers and leaders move to the third, which every gateway reaches. It needs no new message. On the same real brokers the longest wait was then 5.9 s, each gateway served all nine topics, and 434 simulated runs broke no promise.
+**Fix:** a gateway whose dial is refused, or not answered in 0.4 s, also dials through a third broker, drawn at random, if gossip holds the far one to be up (`GatewayConnection`). The third passes the frames on unread.
+So order, rights and failure detection are those of any connection, no work moves, and the size of the cluster does not matter. The gateway tries the direct link every 10 s, and leaves the tunnel once that answers.
+On the same real brokers the longest wait was then 1.8 s, and each gateway served all nine topics.
 
-It was left out because one of its own tests failed, with no time left to find out why: in an idle simulated cluster, neither end was degraded 10 s after the cut. Perhaps an idle connection is not found to be down. It is still the first thing to try.
+An earlier attempt had both ends of the link call themselves degraded. It could not serve more than three brokers: one broker with many bad links would take the work from all the sound ones at their far ends.
 
-A larger cluster needs more. None of these was built:
+**Test:** `GatewayAtACutLinkTest`, `GatewayTunnelTest` and `TunnelAccessTest`.
 
-| Design | Outcome |
-|---|---|
-| The same rule at any size | One broker with many bad links would take the work from all the sound brokers at their far ends. Gossip would have to name the links, so that the fewest brokers that cover them give way. |
-| A gateway that misses a living broker sends its callers elsewhere | Kafka's listeners must agree on who leads, or the two ends send producers to each other. So this needs the same gossip. |
-| A gateway relays through a third broker | The likeliest, since it moves no work. `Relay` is for brokers only and carries only a vnode's requests. It would have to carry produces and fetches too, in order and under the caller's rights. |
-
-**Test:** `GatewayAtACutLinkTest`, which is expected to fail. Its control has the gateway at the third broker.
-
-**Cost:** none, since no fix is in the code.
+**Cost:** a new frame, `Tunnel`, and 3 kB of padding for each dial of a gateway. The third broker carries the gateway's traffic with the far one. A third that is cut off from the far one too, or frozen, costs a dial's 2 s before another is drawn.
+Leaving a tunnel fails the calls in flight, which are sent again. The gateway's log names the link, but the cluster's status does not.

@@ -24,6 +24,7 @@ import dev.keel.broker.segment.ReplicaRequestHandler;
 import dev.keel.broker.segment.SegmentWriters;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
@@ -85,6 +86,7 @@ final class DataPlane implements RpcHandler {
   private static final int TURN_DESCRIPTIONS = 8;
 
   private final Loop loop;
+  private final Network network;
   private final ConnectionPool peers;
   private final MajorityProof proof;
   private final QuorumGate quorumGate;
@@ -133,6 +135,7 @@ final class DataPlane implements RpcHandler {
         new ConnectionPool(
             loop, network, Plane.CONTROL, identity.disk(), secret, watermarks, directory);
     this.loop = loop;
+    this.network = network;
     this.proof = proof;
     this.quorumGate = new QuorumGate(loop, identity.disk(), proof, peers);
     this.traffic = traffic;
@@ -291,6 +294,13 @@ final class DataPlane implements RpcHandler {
       case Notice.Watch(DiskId peer) -> watcher.subscribe(caller, peer);
       default -> {}
     }
+  }
+
+  @Override
+  public @Nullable Connection openTunnel(
+      ServerConnection caller, DiskId to, Connection.Handler farEnd) {
+    Address address = view == null ? null : view.addressOf(to).orElse(null);
+    return address == null ? null : network.connect(loop, address, Plane.CLIENTS, farEnd);
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.keel.protocol.access.ResourceType;
 import dev.keel.protocol.access.Right;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
@@ -20,6 +21,7 @@ import dev.keel.protocol.wire.Request;
 import dev.keel.protocol.wire.RequestTimeouts;
 import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.protocol.wire.VnodeRequest;
+import dev.keel.runtime.Connection;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.access.Authenticator;
 import dev.keel.runtime.access.ByteQuota;
@@ -87,6 +89,16 @@ public final class AccessEnforcer implements RpcHandler {
   @Override
   public boolean acceptsPeer(@Nullable AccessSecret secret) {
     return authenticator.acceptsPeer(secret);
+  }
+
+  /** A tunnel hides its caller's address from the audit log, so no issued token may have one. */
+  @Override
+  public @Nullable Connection openTunnel(
+      ServerConnection caller, DiskId to, Connection.Handler farEnd) {
+    Principal principal = sessions.find(caller);
+    return principal == null || principal.isRevocable()
+        ? null
+        : next.openTunnel(caller, to, farEnd);
   }
 
   @Override

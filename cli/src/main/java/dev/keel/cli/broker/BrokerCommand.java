@@ -25,6 +25,7 @@ import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.cluster.Zone;
 import dev.keel.runtime.access.Authenticator;
 import dev.keel.runtime.real.tls.BrokerTls;
+import dev.keel.runtime.rpc.HostBroker;
 import dev.keel.storage.StorageSettings;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -228,7 +229,7 @@ public final class BrokerCommand implements Runnable {
             .map(secret -> ClientOptions.DEFAULT.withAccessToken(secret.reveal()))
             .orElse(ClientOptions.DEFAULT);
     InternalClient client = InternalClient.connect(self.toString(), options, tls);
-    client.followLeadersIn(() -> broker.node().view());
+    client.runIn(new HostBroker(at.advertised(), () -> broker.node().view()));
     kafkaSettings.ifPresent(
         settings ->
             KafkaListener.start(

@@ -35,7 +35,6 @@ import dev.keel.client.internal.subscribe.SubscriptionMember;
 import dev.keel.common.Done;
 import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cluster.Address;
-import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.topic.TopicName;
@@ -45,17 +44,16 @@ import dev.keel.runtime.Network;
 import dev.keel.runtime.real.HostObserver;
 import dev.keel.runtime.real.RealHost;
 import dev.keel.runtime.real.tls.TlsContext;
+import dev.keel.runtime.rpc.HostBroker;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -140,9 +138,10 @@ public final class InternalClient implements KeelClient {
     return new InternalClient(loop, network, seeds, options, () -> {});
   }
 
-  /** For a gateway, whose broker hears of each election at once. */
-  public void followLeadersIn(Supplier<Optional<ClusterView>> brokerView) {
-    LocalLeaderHints.follow(session, brokerView);
+  /** For a gateway, whose broker hears of each election at once, and knows who else is up. */
+  public void runIn(HostBroker host) {
+    LocalLeaderHints.follow(session, host.view());
+    session.loop().execute(() -> session.connections().tunnelWith(host));
   }
 
   @Override

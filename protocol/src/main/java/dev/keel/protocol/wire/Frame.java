@@ -22,6 +22,7 @@ public sealed interface Frame
         Frame.Ping,
         Frame.Hearing,
         Frame.Flushed,
+        Frame.Tunnel,
         Notice {
   Codec<Frame> CODEC = Codec.of(Frame.class);
 
@@ -53,6 +54,10 @@ public sealed interface Frame
         VersionRange versions,
         @Nullable AccessSecret secret) {
       this(from, to, versions, secret, null, Bytes.EMPTY);
+    }
+
+    public Hello paddedWith(Bytes padding) {
+      return new Hello(from, to, versions, secret, seen, padding);
     }
   }
 
@@ -102,4 +107,11 @@ public sealed interface Frame
   /** From one broker to another, in either direction: the sender's flush watermark. */
   @Tag(10)
   record Flushed(FlushWatermark watermark) implements Frame, BetweenBrokers {}
+
+  /**
+   * A gateway's first frame, in place of a hello, at a broker that is to pass the whole connection
+   * on to the one that {@code hello} names.
+   */
+  @Tag(11)
+  record Tunnel(Hello hello) implements Frame {}
 }

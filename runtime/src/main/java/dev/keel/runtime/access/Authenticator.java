@@ -220,7 +220,7 @@ public final class Authenticator {
 
   /** Why a caller must not be served now, whatever its rights. Null if it may be. */
   public @Nullable Failure doubtAbout(Principal caller) {
-    if (!caller.state().isRevocable()) {
+    if (!caller.isRevocable()) {
       return null;
     }
     return isSuspended(caller.state()) && !caller.isRevoked() ? SUSPENDED : doubt.get();

@@ -41,6 +41,11 @@ public final class Principal {
     return state;
   }
 
+  /** False for the bootstrap token, and for the gateways' own. */
+  public boolean isRevocable() {
+    return state.isRevocable();
+  }
+
   public boolean isRevoked() {
     return state.isRevoked();
   }

@@ -98,16 +98,16 @@ public final class ConnectionPool {
       PeerDirectory directory) {
     ConnectionTimeouts timeouts =
         self == null ? ConnectionTimeouts.CLIENT : ConnectionTimeouts.BROKER;
+    var slowness = new PoolSlowness();
     this.shared =
         new PeerConnection.Shared(
             loop,
-            network,
-            plane,
+            new Dialer(loop, network, plane, slowness),
             self,
             secret,
             watermarks,
             timeouts,
-            new PoolSlowness(),
+            slowness,
             new SeenBoots(),
             listeners);
     this.directory = directory;
@@ -132,6 +132,11 @@ public final class ConnectionPool {
   public ConnectionPool(
       Loop loop, Network network, Plane plane, @Nullable DiskId self, PeerDirectory directory) {
     this(loop, network, plane, self, null, WatermarkExchange.NONE, directory);
+  }
+
+  /** For a gateway: later dials go through a third broker where the host's own link is cut. */
+  public void tunnelWith(HostBroker host) {
+    shared.dialer().tunnelWith(host);
   }
 
   public void listen(Listener listener) {

@@ -21,7 +21,6 @@ import dev.keel.protocol.wire.Request;
 import dev.keel.runtime.Connection;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
-import dev.keel.runtime.Plane;
 import dev.keel.runtime.liveness.ConnectionTimeouts;
 import dev.keel.runtime.liveness.DialBackoff;
 import dev.keel.runtime.liveness.FailureDetector;
@@ -53,8 +52,7 @@ final class PeerConnection implements Connection.Handler {
   /** What all the connections of one {@link ConnectionPool} have in common. */
   record Shared(
       Loop loop,
-      Network network,
-      Plane plane,
+      Dialer dialer,
       @Nullable DiskId self,
       @Nullable AccessSecret secret,
       WatermarkExchange watermarks,
@@ -261,10 +259,12 @@ final class PeerConnection implements Connection.Handler {
     backoff.dialled(now);
     dialled = address.get().orElse(null);
     if (dialled != null) {
-      socket = shared.network().connect(shared.loop(), dialled, shared.plane(), this);
       FlushWatermark seen = shared.seenBoots().at(peer, dialled);
       Bytes pad = mtu.padHello(now);
-      send(new Frame.Hello(shared.self(), peer, VersionRange.PROTOCOL, shared.secret(), seen, pad));
+      var hello =
+          new Frame.Hello(shared.self(), peer, VersionRange.PROTOCOL, shared.secret(), seen, pad);
+      socket = shared.dialer().dial(dialled, hello, this);
+      told = null;
     }
     if (state != State.DOWN) {
       detector.pinged();
@@ -342,6 +342,7 @@ final class PeerConnection implements Connection.Handler {
       case Frame.Ping echo -> detector.echoed();
       case Frame.Hearing slow -> calls.noteSlowLine(now);
       case Frame.Hello hello -> fail();
+      case Frame.Tunnel tunnel -> fail();
       case Frame.Call call -> fail();
     }
   }
@@ -433,7 +434,7 @@ final class PeerConnection implements Connection.Handler {
       // Sending it would cost every other call its connection.
       shared.loop().execute(() -> calls.fail(new Frame.Refusal(call.id(), REQUEST_TOO_LARGE)));
     } else if (socket != null) {
-      told = state == State.UP ? shared.watermarks().sendIfChanged(socket, told) : null;
+      told = shared.watermarks().sendIfChanged(socket, told);
       socket.send(bytes);
       detector.sent();
     }

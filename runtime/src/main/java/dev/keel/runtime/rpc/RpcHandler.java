@@ -1,9 +1,11 @@
 package dev.keel.runtime.rpc;
 
 import dev.keel.protocol.access.AccessSecret;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
+import dev.keel.runtime.Connection;
 import org.jspecify.annotations.Nullable;
 
 /** Handles the requests and notices that reach one of a broker's loops. */
@@ -19,6 +21,12 @@ public interface RpcHandler {
   /** Whether a broker that greets with this secret checks access tokens as this one does. */
   default boolean acceptsPeer(@Nullable AccessSecret secret) {
     return secret == null;
+  }
+
+  /** Dials the far end of a caller's tunnel. Null if it may have none, or that disk is unknown. */
+  default @Nullable Connection openTunnel(
+      ServerConnection caller, DiskId to, Connection.Handler farEnd) {
+    return null;
   }
 
   default void onNotice(ServerConnection caller, Notice notice) {}

@@ -70,6 +70,10 @@ public final class ServerConnection implements Connection.Handler {
   private final ServerConnections connections;
 
   private Frame.@Nullable Hello hello;
+
+  /** Where all frames go, if this broker only passes them on for a {@link GatewayConnection}. */
+  private @Nullable Connection tunnel;
+
   private @Nullable FlushWatermark sentWatermark;
   private boolean accepted;
   private long unacceptedBytes;
@@ -126,6 +130,11 @@ public final class ServerConnection implements Connection.Handler {
     if (!admits(bytes.length())) {
       return;
     }
+    if (tunnel != null) {
+      tunnel.send(bytes);
+      connections.buffered(bytes.length());
+      return;
+    }
     unacceptedBytes += accepted ? 0 : Integer.BYTES + bytes.length();
     var input = broker() == null ? WireInput.fromClient(bytes) : new WireInput(bytes);
     Frame frame;
@@ -148,6 +157,7 @@ public final class ServerConnection implements Connection.Handler {
     }
     switch (frame) {
       case Frame.Hello first when hello == null -> onHello(first);
+      case Frame.Tunnel(Frame.Hello first) when hello == null -> onTunnel(first);
       case Frame.Ping ping when hello != null -> send(bytes);
 
       case Frame.Call call when isAllowed(call.request()) ->
@@ -168,6 +178,10 @@ public final class ServerConnection implements Connection.Handler {
     receivedSinceSweep = true;
     connections.buffered(soFarBytes - partBytes);
     partBytes = soFarBytes;
+    showSignOfLife();
+  }
+
+  private void showSignOfLife() {
     if (quietSinceNanos.isEmpty()) {
       quietSinceNanos = OptionalLong.of(loop.nanoTime());
     } else if (hello != null
@@ -181,7 +195,9 @@ public final class ServerConnection implements Connection.Handler {
     if (!closed) {
       closed = true;
       connection.close();
-
+      if (tunnel != null) {
+        tunnel.close();
+      }
       connections.remove(this);
       handler.onClosed(this);
     }
@@ -189,7 +205,7 @@ public final class ServerConnection implements Connection.Handler {
 
   /** The memory that waits on the other end: for it to read, or to send the rest of a frame. */
   long bufferedBytes() {
-    return connection.backlogBytes() + partBytes;
+    return connection.backlogBytes() + partBytes + (tunnel == null ? 0 : tunnel.backlogBytes());
   }
 
   /**
@@ -259,6 +275,21 @@ public final class ServerConnection implements Connection.Handler {
       send(Frame.CODEC.encode(new Frame.Refusal(0, OTHER_BOOTSTRAP_TOKEN)));
     } else {
       welcome(first);
+    }
+  }
+
+  /** The far end sees this broker's certificate, so it must be greeted only as a client. */
+  private void onTunnel(Frame.Hello first) {
+    if (first.from() != null || first.to() == null || connection.lacksBrokerCertificate()) {
+      reject("a request for a tunnel that was not a gateway's");
+      return;
+    }
+    hello = first;
+    tunnel = tryAccept() && !closed ? handler.openTunnel(this, first.to(), new FarEnd()) : null;
+    if (tunnel == null) {
+      onClosed();
+    } else {
+      tunnel.send(Frame.CODEC.encode(first));
     }
   }
 
@@ -336,5 +367,23 @@ public final class ServerConnection implements Connection.Handler {
   private void reject(String what) {
     LOG.info("Closed a connection that sent {}.", what);
     onClosed();
+  }
+
+  /** Passes back what comes through the tunnel. */
+  private final class FarEnd implements Connection.Handler {
+    @Override
+    public void onFrame(Bytes frame) {
+      send(frame);
+    }
+
+    @Override
+    public void onPartOfFrame(int soFarBytes) {
+      showSignOfLife();
+    }
+
+    @Override
+    public void onClosed() {
+      ServerConnection.this.onClosed();
+    }
   }
 }

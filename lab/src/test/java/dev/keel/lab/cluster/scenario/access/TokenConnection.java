@@ -32,14 +32,21 @@ final class TokenConnection implements Connection.Handler {
   private boolean closed;
 
   TokenConnection(SimCluster cluster, SimBroker broker, Plane plane, @Nullable String secret) {
+    this(
+        cluster,
+        broker,
+        plane,
+        new Frame.Hello(
+            null, null, VersionRange.PROTOCOL, secret == null ? null : AccessSecret.parse(secret)));
+  }
+
+  TokenConnection(SimCluster cluster, SimBroker broker, Plane plane, Frame first) {
     SimClient client = cluster.newClient();
     this.cluster = cluster;
     this.loop = client.loop();
     loop.execute(() -> connection = client.network().connect(loop, broker.address(), plane, this));
-    send(
-        new Frame.Hello(
-            null, null, VersionRange.PROTOCOL, secret == null ? null : AccessSecret.parse(secret)));
-    cluster.runUntil(() -> !received.isEmpty());
+    send(first);
+    cluster.runUntil(() -> closed || !received.isEmpty());
   }
 
   /** Null for success. */

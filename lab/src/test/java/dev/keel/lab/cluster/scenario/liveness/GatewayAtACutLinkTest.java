@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.simulator.testing.ExpectedToFail;
+import dev.keel.runtime.rpc.HostBroker;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +18,6 @@ class GatewayAtACutLinkTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedToFail(bug = 280, with = "the record after the cut", cases = 2)
   void aGatewayServesOrSendsItsClientsElsewhere(boolean atTheCut) {
     cluster.createTopic("arrivals");
     cluster.publish("arrivals", "a1");
@@ -26,7 +25,7 @@ class GatewayAtACutLinkTest {
     SimBroker farEnd = cluster.othersThan(writer).getFirst();
     SimBroker host = atTheCut ? farEnd : cluster.othersThan(writer).getLast();
     SimClient gateway = cluster.newClient(List.of(host.address()));
-    gateway.keel().followLeadersIn(() -> host.node().view());
+    gateway.keel().runIn(new HostBroker(host.address(), () -> host.node().view()));
     var producer = gateway.keel().producer();
     cluster.await(producer.send("arrivals", "a", "a2"));
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.runtime.rpc.HostBroker;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -20,7 +21,7 @@ class IdleGatewayTest {
     SimBroker leader = cluster.leaderFor("arrivals");
     SimBroker host = cluster.othersThan(leader).getFirst();
     InternalClient gateway = cluster.newClient(List.of(host.address())).keel();
-    gateway.followLeadersIn(() -> host.node().view());
+    gateway.runIn(new HostBroker(host.address(), () -> host.node().view()));
     cluster.await(gateway.clusterAdmin().view());
 
     leader.machine().pause();
