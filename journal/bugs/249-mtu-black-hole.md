@@ -17,7 +17,7 @@ The same real brokers then waited at most 1.4 s in a first run, with the hole in
 
 Of 1,200 runs with three or five brokers, one then waited over 2 s, for 2.03 s. In the slow runs that were traced, a writer's first `ConfirmActive` was waiting at the deaf leader.
 
-The padding is 1,500 bytes. So a path between hosts with jumbo frames that carries 1,600 bytes but not 9,000 still goes unnoticed. So does a hole between a client and a broker alone.
+The padding is 1,500 bytes. So a path between hosts with jumbo frames that carries 1,600 bytes but not 9,000 went unnoticed, and so did a hole between a client and a broker alone: see [298](298-packets-too-large-for-the-path.md).
 
 **Test:** `MtuBlackHoleTest`, and `WatcherTest.soIsOneThatGoesDeaf`.
 

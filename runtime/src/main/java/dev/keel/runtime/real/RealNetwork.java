@@ -77,7 +77,7 @@ final class RealNetwork implements Network {
       return;
     }
     ChannelFuture dialing =
-        new Bootstrap()
+        TcpSegmentLimit.applyTo(new Bootstrap(), remote)
             .group((tlsDialer == null ? loop : tlsDialer.loop()).netty())
             .channelFactory(NettyTransport.BEST.sockets())
             .disableResolver()
