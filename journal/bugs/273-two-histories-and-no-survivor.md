@@ -13,6 +13,7 @@ If the live history has left no later copy, the other's look just like changes t
 It replaces settings that the topic has never had, and stores a `TailMark` where a segment's end, a whole segment or a topic was taken back. A recovery lists what is marked as orphaned tails.
 
 If the witness returns too late for that audit, and no segment of the second history survives, the first history is all that is left, and it is rebuilt. Its records were acknowledged, and [its retention is paused](255-recovery-brings-back-an-old-retention.md).
+A survivor that is itself of the first history is [312](312-survivor-missed-the-rollback.md).
 
 **Test:** `TwoHistoriesAndNoSurvivorTest`, and two cases of rollbacks in `SegmentChainTest`.
 

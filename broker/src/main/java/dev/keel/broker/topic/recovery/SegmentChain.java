@@ -89,7 +89,7 @@ final class SegmentChain {
     addPass(keys::descendingKeySet, this::noteIfFollowed);
     addPass(keys::keySet, this::chain);
     addPass(() -> List.of(KeyRange.ALL), sealOrder::seal);
-    addPass(copies::takenBack, this::keepAsTail);
+    addPass(copies::takenBack, found -> addFindings(asTails(found)));
   }
 
   /**
@@ -165,9 +165,9 @@ final class SegmentChain {
         requireNonNull(keys.get(number)), examine(number, followedByKnown.contains(number)));
   }
 
-  private void keepAsTail(SegmentCopies found) {
+  private static List<Finding> asTails(SegmentCopies found) {
     long start = found.segment().start();
-    addFindings(tails(found.segment().id(), start, found.reachingBeyond(start)));
+    return tails(found.segment().id(), start, found.reachingBeyond(start));
   }
 
   private void addFindings(List<Finding> found) {
@@ -182,7 +182,10 @@ final class SegmentChain {
     Predecessor word = lineage.wordOn(number);
     boolean settled = followed || topic.gaps().of(idOf(number)) != null;
     Predecessor extent = word != null ? word : sealed != null ? extentOf(sealed) : null;
-    if (sealed == null
+    if (sealed == null && followed && found != null && !topic.hasEverOpened(idOf(number))) {
+      // It is of another history than the survivor's.
+      return asTails(found);
+    } else if (sealed == null
         && (settled
             || isBelowFloor(
                 extent != null ? extent : extentOf(requireNonNull(found).segment(), 0, 0)))) {

@@ -32,6 +32,7 @@ import dev.keel.protocol.topic.SegmentDescriptor;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.DataRequest.FenceTopic;
+import dev.keel.simulator.testing.ExpectedToFail;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -190,6 +191,23 @@ class SegmentChainTest {
     assertRebuiltAs(tuple(1L, 10L), tuple(50L, 12L), tuple(100L, 15L));
   }
 
+  @ParameterizedTest(name = "from number {0}")
+  @ValueSource(longs = {10, 90})
+  @ExpectedToFail(bug = 312, with = "[segments]")
+  void soAreThoseOfASurvivorThatNeverHeardOfTheRollback(long live) {
+    survivorMissedARollback(live);
+
+    assertRebuiltAs(tuple(1L, 6L), tuple(live, 1003L));
+  }
+
+  @Test
+  void whatSuchASurvivorLeavesOutIsATail() {
+    survivorMissedARollback(10);
+
+    assertRebuiltAs(tuple(1L, 10L), tuple(50L, 12L), tuple(51L, 14L));
+    assertThat(topics.tails().all()).extracting(PossibleTail::from).containsExactly(1000L, 1000L);
+  }
+
   @Test
   void aLongHistoryIsChainedAFewSegmentsAtATime() {
     found(1, 0, null, 1, 1);
@@ -222,6 +240,17 @@ class SegmentChainTest {
         .allMatch(bytes -> bytes < MessageSizes.MAX_COMMAND_BYTES);
   }
 
+  private void survivorMissedARollback(long live) {
+    sealAt(10, 50);
+    sealAt(12);
+    sealAt(14);
+    found(1, 0, null, 10, 6, 6);
+    found(50, 10, before(1, 0, 10), 12);
+    found(51, 12, before(50, 10, 12), 14);
+    term = new Term(200);
+    found(live, 1000, before(1, 0, 6), 1003, 1003);
+  }
+
   /** Twice, as after a failover. Each is a segment's number and end. */
   private void assertRebuiltAs(Tuple... segments) {
     for (int attempt = 0; attempt < 2; attempt++) {
@@ -232,6 +261,7 @@ class SegmentChainTest {
         apply(new TopicCommand.Recover(new RecoveryStep.Adopt(ID, findings)));
       }
       assertThat(topic().sealedSegments().oldest(9))
+          .as("segments")
           .extracting(each -> each.id().number(), SealedSegment::end)
           .containsExactly(segments);
     }
@@ -242,7 +272,7 @@ class SegmentChainTest {
   }
 
   private void sealAt(long end, long nextNumber) {
-    List<SegmentId> first = List.of(new SegmentId(ID, 1));
+    List<SegmentId> first = List.of(topic().rangeAt(0).id());
     SealPlan roll = SealPlan.roll(KeyRange.ALL);
     apply(new TopicCommand.BeginSeal(NAME, first, roll));
     apply(
