@@ -248,3 +248,34 @@ By a ninth reader, with the same options. They ran two at a time on eight cores,
 
 The changes to recovery for bugs 275, 277 and 284 came after a160b53a, so only the last two runs had them. Neither made a second recovery, or one after a restore.
 None of the six had TLS and tokens, `two_disks`, or `--target`.
+
+## At 36ada87a and bc857594
+
+By a tenth reader, with the same options. The runs with `--target` had seven cores alone. The others ran two or three at a time there, without the JVM's second compiler, and kept them about 98% busy.
+500007, 500008 and 500010 had `--pace 0.4 --calm 0.1`. Each was run once, and every kind of fault of `outside` came. The last two were added to trace the waits of the others, which stand.
+
+| Commit | Tool and options | Seed | Faults | Counts | Breaches |
+|---|---|---|---|---|---|
+| 36ada87a | `clients --target 2`; load 7, 59 | 500001 | 15: kill, stop, pause, cut and isolate, each of each broker | 423,137 records, 66,644 commits | **Failed** on T1, 14 times, with no wrong answer. At pauses and the first isolation librdkafka waited up to 7.0 s and Kafka's producer 3.8 (bug 78). Between the other two isolations the machine itself stalled, and clients waited up to 18 s. Otherwise at most 1.4 |
+| 36ada87a | `clients --target 2`; load 59, 137 | 500002 | 16: cut_member, slow_members, freeze_member and kill_member, of each group | 652,477 records, 103,353 commits | None. Silent members' keys were served again in 8.8 to 10.6 s |
+| 36ada87a | `outside --brokers 7 --zones`; load 137, 116 | 500003 | 14, of 14 kinds | 35,557 calls, 88,231 records | None by the rules. **T1 was missed**: 2.3 s at a term. 4.4 s after a fault's end |
+| 36ada87a | `outside --brokers 5`; load 137, 100 | 500004 | 9, of 9 kinds | 38,672 calls, 58,150 records | None by the rules. **T1 was missed**: 2.2 s at an isolation. 9.7 s after a fault's end |
+| 36ada87a | `outside --brokers 3`; load 116, 103 | 500005 | 15, of 14 kinds | 38,299 calls, 53,587 records | None. 5.6 s after a fault's end. Not traced: a retention of 5 s once took 44 |
+| 36ada87a | `clients --secure`; load 95, 81 | 500006 | 8: revoke, kill, cut, reset, slow_link, new_token, renew, rotate | 1,093,334 records, 10,670 hostile requests | No wrong answer; no `--target` was given. Producers fell up to 249 s behind, and Kafka's gave up on 70,286 records. At the kill and the cut it was still 29 and 13 s behind, and the others waited at most 1.6 |
+| bc857594 | `outside --seconds 305 --brokers 5 --zones --faults …`; load 88, 119 | 500007 | 21, of 19 kinds | 43,870 calls, 59,599 records | **Failed.** `false-expiry` once: a reader was told `POSSIBLE_GAP` while its topic was deleted (bug 309). Waits: 0.9 s and 5.9 s |
+| bc857594 | `outside --seconds 330 --brokers 3 --faults …`; load 88, 102 | 500008 | 20, of 17 kinds | 47,427 calls, 66,220 records | None by the rules. **T1 and T2 were missed** in the rolling restart: 3.6 and 6.0 s |
+| bc857594 | `clients --random 20`; load 119, 78 | 500009 | 20 of kill, pause, cut, isolate, two, blips, reset and member | 317,608 records, 8,583 commits | No wrong answer; no `--target` was given. **T1 and T3 were missed, and not traced singly:** Kafka's producer fell 83 s behind, others waited up to 10.2 at one broker's fault, and a silent member's keys took 12.3 |
+| bc857594 | `outside --seconds 55 --brokers 3 --faults namesake`; load 102, 118 | 500010 | 5: namesake | 15,793 calls, 22,555 records | None. 3.8 s after a fault's end |
+| bc857594 | `clients --brokers 5`; load 118, 57 | 500011 | 4: 2 each of restore, lost_vnode | 374,927 records acknowledged, 342,896 stored, 13 possible gaps told | None. Reported only, and not traced: Kafka's producer waited up to 74 s, and other producers 54 |
+| bc857594 | `clients --brokers 5 --vnodes 2`; load 78, 67 | 500012 | 2: outage, two_disks | 165,635 records acknowledged, 170,800 stored, 14 possible gaps told | None |
+| bc857594 | `clients --secure --target 2`, with two more faults; load 49, 48 | 500013 | 1: isolate | Not counted | **No verdict**, by a mistake in the script that added them. Kafka's producer waited 3.4 s (bug 78) |
+| bc857594 | the same, mended; load 44, 64 | 500014 | 6: isolate, two, cut, rotate; two isolations in a row, with and without a pause of all brokers for 5 s between | 381,205 records, 7,224 hostile requests | **Failed** on T1 once, with no wrong answer: Kafka's producer waited 3.8 s at the isolation (bug 78), and 2.9 in the rolling restarts. The others waited at most 2.0 s, or 1.5 beyond the pause of all; after the pause of two, librdkafka waited 3.6 |
+
+What the logs say:
+
+- **Bug 309.** A partial cut had a range's writer taken for lost while a follower was dead. The deletion revived that range first, and a waiting read saw the revival's gap. A script showed it to 36 readers of 36, and to none of 36 on sound topics.
+- **The Kafka producers in 500001** had no answer for their own timeout of 3 s, while the pauses' segments were sealed within 0.7 s. Before its wait of 7.0 s librdkafka had only the frozen listener's connection, and dialled it again ([258](../bugs/258-librdkafka-waits-twice.md)).
+- **The machine's stall in 500001** stopped the clients too, for 4.8 s, and the wall clock then stepped by 78 s. Brokers found their disks slow, and one seal took 3.6 s. The same faults around a pause, in 500014, cost at most 1.6 s more than the pause.
+- **In 500008 each restarted broker fell silent for about 3 s**, just after it had joined. Thread dumps of another restart showed the control loop replaying Raft logs then. In 500001, with cores to spare, such a silence lasted 0.6 s at most.
+- **In 500003 and 500004** some calls took 7 s and more just before the fault. In the first, five vnodes elected their leader again while the stopped broker started; why is not known. In the second, two brokers took 2.3 s to suspect the isolated one, soon after all had restarted.
+- **The waits of 500006 and 500009 fit the lack of cores**: the rolling restarts that cost 249 s there cost 2.9 in 500014. The revocation and the random faults were not repeated alone.
