@@ -26,6 +26,7 @@ import dev.keel.protocol.wire.TopicRequest.Resolve;
 import dev.keel.runtime.rpc.VnodeRouter;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Keeps groups' topic layouts current, and resolves their starts, by asking the topics' vnodes. */
@@ -46,17 +47,25 @@ final class TopicLayoutTracker {
 
   /** Looks up what a joining member subscribes to. A start is resolved only for a new topic. */
   void lookUp(Join join, Callback<List<GroupChange.Admit.Subscription>> done) {
+    Map<TopicName, Integer> subscribers =
+        groups.find(join.group()) instanceof Result.Ok<Group>(var group)
+            ? group.subscribersByTopic()
+            : Map.of();
     Gather.all(
         join.topics(),
-        (topic, found) -> lookUp(join, topic, found),
+        (topic, found) -> lookUp(join, topic, subscribers.getOrDefault(topic, 0), found),
         Callback.of(done::ok, failure -> done.fail(failure.withOutcome(Outcome.REFUSED))));
   }
 
   /** Fetches the topic's current layout for the group, unless a request for it is in flight. */
   void refresh(Group group, TopicName topic, boolean lagging) {
+    refresh(group, topic, group.subscribersOf(topic), lagging);
+  }
+
+  private void refresh(Group group, TopicName topic, int subscribers, boolean lagging) {
     LayoutQuery layoutQuery = new LayoutQuery(group.name(), topic);
     if (inFlight.add(layoutQuery)) {
-      fetchLayout(group, topic, lagging, result -> inFlight.remove(layoutQuery));
+      fetchLayout(group, topic, subscribers, lagging, result -> inFlight.remove(layoutQuery));
     }
   }
 
@@ -65,9 +74,12 @@ final class TopicLayoutTracker {
    * failed.
    */
   void refreshAll(Group group, Member member, Runnable then) {
+    Map<TopicName, Integer> subscribers = group.subscribersByTopic();
     Gather.<OwnedKeys, Done>each(
         member.ownedKeys(),
-        (holding, done) -> fetchLayout(group, holding.topic(), false, done),
+        (holding, done) ->
+            fetchLayout(
+                group, holding.topic(), subscribers.getOrDefault(holding.topic(), 0), false, done),
         results -> then.run());
   }
 
@@ -77,10 +89,12 @@ final class TopicLayoutTracker {
    */
   void reportUse() {
     for (Group group : groups.all()) {
+      Map<TopicName, Integer> counts =
+          group.members().size() > 1 ? group.subscribersByTopic() : Map.of();
       for (SubscribedTopic subscribedTopic : group.subscribedTopics()) {
-        if (subscribedTopic.layout().ranges().size() > 1
-            && group.subscribersOf(subscribedTopic.topic()) > 1) {
-          refresh(group, subscribedTopic.topic(), false);
+        int subscribers = counts.getOrDefault(subscribedTopic.topic(), 0);
+        if (subscribedTopic.layout().ranges().size() > 1 && subscribers > 1) {
+          refresh(group, subscribedTopic.topic(), subscribers, false);
           if (subscribedTopic.hasPassedASharedFloor()) {
             rebalances.reassignReleased(group.name(), Callback.ignore());
           }
@@ -89,11 +103,12 @@ final class TopicLayoutTracker {
     }
   }
 
-  private void lookUp(Join join, TopicName topic, Callback<GroupChange.Admit.Subscription> done) {
+  private void lookUp(
+      Join join, TopicName topic, int subscribers, Callback<GroupChange.Admit.Subscription> done) {
     if (groups.find(join.group()) instanceof Result.Ok<Group>(var group)
         && group.subscribedTopic(topic).isPresent()) {
       router.call(
-          new GetLayout(topic, group.subscribersOf(topic) + 1, false),
+          new GetLayout(topic, subscribers + 1, false),
           RequestWaits.TOPIC_LAYOUT,
           done.delegateFailure(
               layout -> done.ok(new GroupChange.Admit.Subscription(layout, null))));
@@ -133,10 +148,11 @@ final class TopicLayoutTracker {
             checked -> done.ok(new GroupChange.Admit.Subscription(layout, positions))));
   }
 
-  private void fetchLayout(Group group, TopicName topic, boolean lagging, Callback<Done> done) {
+  private void fetchLayout(
+      Group group, TopicName topic, int subscribers, boolean lagging, Callback<Done> done) {
     long known = group.subscribedTopic(topic).orElseThrow().layout().version();
     router.call(
-        new GetLayout(topic, group.subscribersOf(topic), lagging),
+        new GetLayout(topic, subscribers, lagging),
         RequestWaits.TOPIC_LAYOUT,
         done.delegateFailure(
             layout -> {

@@ -22,6 +22,8 @@ import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.TopicLayout;
 import dev.keel.protocol.topic.TopicName;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,6 +61,10 @@ public record Group(
    */
   private static final int MAX_SUBSCRIPTIONS = 32_768;
 
+  public Group {
+    subscribedTopics = TopicIndex.indexIfLong(subscribedTopics);
+  }
+
   static Group empty(GroupName name, Generation generation) {
     return new Group(
         name,
@@ -92,18 +98,13 @@ public record Group(
   }
 
   public Optional<SubscribedTopic> subscribedTopic(TopicName topic) {
-    return subscribedTopics.stream()
-        .filter(subscribedTopic -> subscribedTopic.topic().equals(topic))
-        .findFirst();
+    int at = TopicIndex.indexOf(subscribedTopics, topic);
+    return at < 0 ? Optional.empty() : Optional.of(subscribedTopics.get(at));
   }
 
   public @Nullable SubscribedTopic subscribedTopic(TopicId topic) {
-    for (SubscribedTopic subscribedTopic : subscribedTopics) {
-      if (subscribedTopic.layout().id().equals(topic)) {
-        return subscribedTopic;
-      }
-    }
-    return null;
+    int at = TopicIndex.indexOf(subscribedTopics, topic);
+    return at < 0 ? null : subscribedTopics.get(at);
   }
 
   boolean isUnmade() {
@@ -122,6 +123,15 @@ public record Group(
 
   public int subscribersOf(TopicName topic) {
     return (int) members.stream().filter(member -> member.ownedKeysIn(topic) != null).count();
+  }
+
+  /** The same for every topic that has any, in one pass. */
+  public Map<TopicName, Integer> subscribersByTopic() {
+    Map<TopicName, Integer> counts = new HashMap<>();
+    for (Member member : members) {
+      member.ownedKeys().forEach(owned -> counts.merge(owned.topic(), 1, Integer::sum));
+    }
+    return counts;
   }
 
   /**
@@ -207,16 +217,25 @@ public record Group(
     Group next =
         withoutKeys(
             (member, owned) -> releasing.contains(member.id()) ? owned.revoking() : KeySet.NONE);
+    Set<TopicName> unread = new HashSet<>();
     for (GroupChange change : changes) {
-      next =
-          switch (change) {
-            case GroupChange.Admit admit -> next.admit(admit);
-            case GroupChange.Remove(var member) -> next.remove(member);
-            case GroupChange.Relayout(var layout) -> next.relayout(layout);
-            case GroupChange.MarkDormant(var topic, var seen) -> next.markDormant(topic, seen);
-          };
+      if (!(change instanceof GroupChange.MarkDormant)) {
+        next = next.markDormant(unread);
+        unread.clear();
+      }
+      switch (change) {
+        case GroupChange.Admit admit -> next = next.admit(admit);
+        case GroupChange.Remove(var member) -> next = next.remove(member);
+        case GroupChange.Relayout(var layout) -> next = next.relayout(layout);
+        case GroupChange.MarkDormant(var topic, var seen) -> {
+          // A member that has joined since may have earned a permit, even if it has left again.
+          if (generation.equals(seen)) {
+            unread.add(topic);
+          }
+        }
+      }
     }
-    return next.reassignedSince(this);
+    return next.markDormant(unread).reassignedSince(this);
   }
 
   /** After a recovery nothing is known of who holds keys or permits, or of what was handed over. */
@@ -255,13 +274,16 @@ public record Group(
       return this;
     }
     Group next = isUnmade() ? with(new GroupAccount(admit.owner(), 0)) : this;
+    List<SubscribedTopic> added = new ArrayList<>();
     for (var subscription : admit.subscriptions()) {
       TopicLayout layout = subscription.layout();
-      next =
-          subscribedTopic(layout.topic()).isPresent()
-              ? next.relayout(layout)
-              : next.with(SubscribedTopic.from(layout, requireNonNull(subscription.start())));
+      if (subscribedTopic(layout.topic()).isPresent()) {
+        next = next.relayout(layout);
+      } else {
+        added.add(SubscribedTopic.from(layout, requireNonNull(subscription.start())));
+      }
     }
+    next = next.withTopics(Stream.concat(next.subscribedTopics.stream(), added.stream()).toList());
     next = next.withDormant(Set.copyOf(admit.topics()), false);
     List<OwnedKeys> holdings =
         admit.topics().stream()
@@ -286,11 +308,14 @@ public record Group(
         account);
   }
 
-  /** A member that has joined since may have earned a permit, even if it has left again. */
-  private Group markDormant(TopicName topic, Generation seen) {
-    return generation.equals(seen) && subscribersOf(topic) == 0
-        ? withDormant(Set.of(topic), true)
-        : this;
+  /** Takes a run of marks at once, since a member that leaves can cause a thousand. */
+  private Group markDormant(Set<TopicName> topics) {
+    if (topics.isEmpty()) {
+      return this;
+    }
+    Set<TopicName> unread = new HashSet<>(topics);
+    unread.removeIf(subscribersByTopic()::containsKey);
+    return withDormant(unread, true);
   }
 
   /** A topic recreated under its name is read from its beginning, and nobody owns its keys yet. */
@@ -338,7 +363,7 @@ public record Group(
 
   private Group reassignedSince(Group before) {
     List<SubscribedTopic> topics =
-        subscribedTopics.stream().map(SubscribedTopic::withoutPassedFloors).toList();
+        TopicIndex.replaceAll(subscribedTopics, SubscribedTopic::withoutPassedFloors);
     List<Member> assigned = Assignor.assign(members, topics, before.generation.next());
     return new Group(
         name,
@@ -352,12 +377,10 @@ public record Group(
   }
 
   private Group withDormant(Set<TopicName> topics, boolean dormant) {
-    List<SubscribedTopic> updated =
-        subscribedTopics.stream()
-            .map(each -> topics.contains(each.topic()) ? each.withDormant(dormant) : each)
-            .toList();
-    return new Group(
-        name, generation, members, released, updated, handovers, newestDeparted, account);
+    return withTopics(
+        TopicIndex.replaceAll(
+            subscribedTopics,
+            each -> topics.contains(each.topic()) ? each.withDormant(dormant) : each));
   }
 
   private Group with(List<Member> others) {
@@ -365,26 +388,12 @@ public record Group(
         name, generation, others, released, subscribedTopics, handovers, newestDeparted, account);
   }
 
-  private Group with(SubscribedTopic subscribedTopic) {
-    List<SubscribedTopic> updated = new ArrayList<>(subscribedTopics);
-    int index =
-        subscribedTopics.stream()
-            .map(SubscribedTopic::topic)
-            .toList()
-            .indexOf(subscribedTopic.topic());
-    if (index < 0) {
-      updated.add(subscribedTopic);
-    } else {
-      updated.set(index, subscribedTopic);
-    }
+  private Group with(SubscribedTopic changed) {
+    return withTopics(TopicIndex.replace(subscribedTopics, changed));
+  }
+
+  private Group withTopics(List<SubscribedTopic> topics) {
     return new Group(
-        name,
-        generation,
-        members,
-        released,
-        List.copyOf(updated),
-        handovers,
-        newestDeparted,
-        account);
+        name, generation, members, released, topics, handovers, newestDeparted, account);
   }
 }
