@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.broker.topic.producers.ProducerTable;
 import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
@@ -305,10 +306,11 @@ public final class Topic {
         isOfAnotherHistory(from)
             ? DecodedCursor.TAKEN_BACK
             : gaps.refusalOf(name, floor, from, group);
-    if (refusal != null) {
-      return Result.failed(refusal);
-    }
-    return Result.ok(NextLocations.of(this, from));
+    return refusal == null
+        ? Result.ok(NextLocations.of(this, from))
+        : mustBeDeleted // Its deletion has made the gap.
+            ? Result.refused(ErrorCode.UNAVAILABLE, "The topic is being deleted.")
+            : Result.failed(refusal);
   }
 
   Result<Done> skipFor(GroupName group) {

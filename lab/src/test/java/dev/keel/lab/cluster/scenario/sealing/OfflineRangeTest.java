@@ -116,6 +116,19 @@ class OfflineRangeTest {
   }
 
   @Test
+  void aReaderIsToldOfTheDeletionAndOfNoGap() {
+    cluster.publish(topic, "a1");
+    var reader = cluster.await(cluster.client().read(topic, Start.EARLIEST));
+    assertThat(cluster.await(reader.poll(9, A_WHILE)).records()).hasSize(1);
+    lose(doomed);
+    var waiting = reader.poll(9, Duration.ofMinutes(1));
+
+    cluster.await(admin.deleteTopic(topic));
+
+    assertThat(cluster.awaitFailure(waiting).code()).isEqualTo(ErrorCode.NO_SUCH_TOPIC);
+  }
+
+  @Test
   void aRevivalIsRefusedUnlessAMajorityIsLost() {
     cluster.publish(topic, "a1");
     assertThat(cluster.awaitFailure(admin.reviveTopic(topic)).code()).isEqualTo(ErrorCode.CONFLICT);
