@@ -20,9 +20,12 @@ public record AccessPolicy(
   public static final long NO_QUOTA = 0;
   public static final int MAX_RULES = 100;
 
+  /** The owner whose producers are those from before the cluster had tokens. */
+  public static final String NO_OWNER = "(none)";
+
   public AccessPolicy {
     NameRules.require("token", name);
-    if (owner != null) {
+    if (owner != null && !owner.equals(NO_OWNER)) {
       NameRules.require("token", owner);
     }
     rules = rules.stream().distinct().toList();

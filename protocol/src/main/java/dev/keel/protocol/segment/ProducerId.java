@@ -3,6 +3,7 @@ package dev.keel.protocol.segment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.keel.protocol.access.AccessPolicy;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -53,7 +54,7 @@ public record ProducerId(long value) implements Comparable<ProducerId> {
 
   /** What this identity stands for when the access tokens of that owner use it. */
   public ProducerId ownedBy(String owner) {
-    return hashedWith(owner.getBytes(UTF_8));
+    return owner.equals(AccessPolicy.NO_OWNER) ? this : hashedWith(owner.getBytes(UTF_8));
   }
 
   /** The hash is one-way, so no choice of the inputs gives another producer's identity. */

@@ -10,9 +10,11 @@ import dev.keel.client.internal.InternalClient;
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.NewRecord;
+import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.access.AccessPolicy;
 import dev.keel.protocol.access.AccessRule;
+import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.record.RecordPacker;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Segment;
@@ -62,6 +64,27 @@ class ProducerOwnershipTest {
     sendAsBerth7(secured.clientWith(cluster.await(secured.tokens().create(successor))), "real");
 
     assertThat(stored()).containsExactly("real");
+  }
+
+  @Test
+  void andAfterTheClusterHasTurnedTokensOn() {
+    List<AccessSecret> bootstrap = List.of(cluster.bootstrapToken());
+    restartWith(List.of());
+    sendAsBerth7(secured.clientWith(null), "real");
+    restartWith(bootstrap);
+    var first =
+        new AccessPolicy("feed", List.of(AccessRule.parse(RIGHT)), AccessPolicy.NO_QUOTA, "(none)");
+
+    sendAsBerth7(secured.clientWith(cluster.await(secured.tokens().create(first))), "real");
+
+    assertThat(stored()).containsExactly("real");
+  }
+
+  private void restartWith(List<AccessSecret> bootstrap) {
+    cluster.brokers().forEach(broker -> broker.machine().kill());
+    cluster.brokers().forEach(broker -> broker.useBootstrapTokens(bootstrap));
+    cluster.brokers().forEach(SimBroker::start);
+    cluster.runFor(SecuredCluster.SPREAD);
   }
 
   @Test
