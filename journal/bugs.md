@@ -303,6 +303,11 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [303](bugs/303-recovery-repeats-a-taken-back-deletion.md) | A vnode's recovery deletes a live topic, by a deletion that a late rollback had taken back | fixed |
 | [304](bugs/304-recovery-repeats-a-taken-back-expiry.md) | A vnode's recovery drops live records, by an expiry that a late rollback had taken back | fixed |
 | [305](bugs/305-one-rebalance-deposes-leaders.md) | One join to a large group stalled the control loops, and deposed leaders | fixed |
+| [307](bugs/307-republish-after-the-resends-expired.md) | `orphans republish` stored a resent record again, once retention had deleted the resend | fixed |
+| [308](bugs/308-repeated-republish-stores-twice.md) | A repeat of `orphans republish` stored its own records again, if a resend had expired in between | fixed |
+| [309](bugs/309-deletion-tells-possible-gap.md) | The deletion of a topic with an offline range told its readers `POSSIBLE_GAP` | fixed |
+| [310](bugs/310-resend-after-turning-tokens-on.md) | A named producer's resend was stored twice across the restart that turns tokens on | fixed |
+| [311](bugs/311-group-of-many-topics-deposes-leaders.md) | A group that read 10,000 topics stalled the control loops, and took no more members | fixed |
 
 ## Before the numbered list
 

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code keel orphans}. */
@@ -70,6 +71,13 @@ public final class OrphanCommands {
       },
       footer = "  keel orphans republish arrivals/7/5d1c0a9be3f24c61")
   void republish(
+      // Off, since a group that has had a resend would get the record again. Turn it on where that
+      // matters less than its loss (journal/bugs/307-republish-after-the-resends-expired.md).
+      @Option(
+              names = "--accept-duplicates",
+              description =
+                  "Go on though retention may have deleted resends, which then cannot be left out.")
+          boolean acceptDuplicates,
       @Parameters(paramLabel = "TAIL", arity = "1..*", description = TAILS) List<String> names) {
     long count = 0;
     long damaged = 0;
@@ -79,7 +87,8 @@ public final class OrphanCommands {
         Set<Long> resent =
             client
                 .clusterAdmin()
-                .findResent(Collections.max(tails, comparingLong(OrphanedTail::to)))
+                .findResent(
+                    Collections.max(tails, comparingLong(OrphanedTail::to)), acceptDuplicates)
                 .join();
         orphans.leaveOut(resent);
         while (orphans.findIntact()) {

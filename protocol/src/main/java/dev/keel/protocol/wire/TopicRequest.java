@@ -318,8 +318,11 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
      *
      * @param next where to go on; empty at the end
      * @param timestampMillis that of the first batch that was read, or {@link Long#MAX_VALUE}
+     * @param passedExpired whether retention has deleted records that this step should have read
+     *     first
      */
-    public record Page(List<Batch> batches, StepFunction next, long timestampMillis) {}
+    public record Page(
+        List<Batch> batches, StepFunction next, long timestampMillis, boolean passedExpired) {}
   }
 
   /**

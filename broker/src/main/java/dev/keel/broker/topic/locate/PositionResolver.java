@@ -171,7 +171,9 @@ public final class PositionResolver {
                           SegmentLocation location = locations.getFirst();
                           Callback<Long> ended =
                               done.delegateFailure(
-                                  end -> searchForResent(request, from, location, end, done));
+                                  end ->
+                                      searchForResent(
+                                          request, topic.floor(), from, location, end, done));
                           if (location.isActive()) {
                             acknowledgedEnd(
                                 topic, topic.rangeAt(location.range().from()), ANY_TIME, ended);
@@ -200,14 +202,17 @@ public final class PositionResolver {
 
   private void searchForResent(
       FindResent request,
+      StepFunction floor,
       StepFunction from,
       SegmentLocation location,
       long end,
       Callback<FindResent.Page> done) {
-    StepFunction otherKeys = KeySet.ALL.minus(location.keys()).select(from);
+    StepFunction otherKeys = KeySet.ALL.minus(location.keys()).select(request.from());
+    boolean passedExpired =
+        location.keys().select(request.from().raisedTo(floor)).exceeds(request.from());
     long position = Math.max(location.start(), location.keys().select(from).lowest());
     if (position >= end) {
-      done.ok(new FindResent.Page(List.of(), otherKeys, Long.MAX_VALUE));
+      done.ok(new FindResent.Page(List.of(), otherKeys, Long.MAX_VALUE, passedExpired));
       return;
     }
     askReplicas(
@@ -226,8 +231,9 @@ public final class PositionResolver {
                           .toList(),
                       last.timestampMillis() > request.untilMillis()
                           ? otherKeys
-                          : from.max(location.keys().at(last.end())),
-                      read.batches().getFirst().timestampMillis()));
+                          : request.from().max(location.keys().at(last.end())),
+                      read.batches().getFirst().timestampMillis(),
+                      passedExpired));
             }));
   }
 

@@ -331,9 +331,10 @@ public final class ClusterAdmin {
   }
 
   /** The positions of a tail's records that were resent. No named producer can resend any later. */
-  public CompletableFuture<Set<Long>> findResent(OrphanedTail tail) {
+  public CompletableFuture<Set<Long>> findResent(OrphanedTail tail, boolean acceptDuplicates) {
     requireNonNull(tail);
-    return session.submit(done -> new ResentRecordSearch(session, tail, done).start());
+    return session.submit(
+        done -> new ResentRecordSearch(session, tail, acceptDuplicates, done).start());
   }
 
   /** Gives up an orphaned tail for good. */

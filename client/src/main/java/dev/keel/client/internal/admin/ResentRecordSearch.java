@@ -52,6 +52,7 @@ final class ResentRecordSearch {
 
   private final ClientSession session;
   private final OrphanedTail tail;
+  private final boolean acceptDuplicates;
   private final Callback<Set<Long>> done;
   private final Map<ProducerId, Long> firstSequences = new HashMap<>();
   private final Map<ProducerId, Long> lastSequences = new HashMap<>();
@@ -66,7 +67,12 @@ final class ResentRecordSearch {
   private boolean readsEarlierRecords;
 
   /** {@code done} gets the positions of those records in the tail. */
-  ResentRecordSearch(ClientSession session, OrphanedTail tail, Callback<Set<Long>> done) {
+  ResentRecordSearch(
+      ClientSession session,
+      OrphanedTail tail,
+      boolean acceptDuplicates,
+      Callback<Set<Long>> done) {
+    this.acceptDuplicates = acceptDuplicates;
     this.session = session;
     this.tail = tail;
     this.done = done;
@@ -137,6 +143,17 @@ final class ResentRecordSearch {
             readsEarlierRecords ? null : tail.segment()),
         Callback.of(
             page -> {
+              // Resends are later than the tail, so an older record shows that none has expired.
+              if (page.passedExpired()
+                  && page.timestampMillis() >= timestamps.getMin()
+                  && !acceptDuplicates) {
+                done.refuse(
+                    ErrorCode.CURSOR_EXPIRED,
+                    "Retention has deleted records that may have been resends of tail "
+                        + tail.name()
+                        + ", so readers could get some twice: add --accept-duplicates to republish it anyway.");
+                return;
+              }
               page.batches().forEach(this::noteResends);
               boolean isLater =
                   !readsEarlierRecords || page.timestampMillis() > timestamps.getMax();

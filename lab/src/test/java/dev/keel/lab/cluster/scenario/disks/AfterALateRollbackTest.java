@@ -49,7 +49,7 @@ class AfterALateRollbackTest {
     OrphanedTail tail = status().orphanedTails().getFirst();
     assertThat(valuesOf(cluster.await(cluster.admin().readOrphans(tail, tail.from()))))
         .containsExactly("d1");
-    assertThat(cluster.await(cluster.admin().findResent(tail))).isEmpty();
+    assertThat(cluster.await(cluster.admin().findResent(tail, false))).isEmpty();
     assertThat(cluster.readValues("departures", Start.EARLIEST)).containsExactly("d2");
 
     cluster.await(cluster.admin().discardOrphans(tail));

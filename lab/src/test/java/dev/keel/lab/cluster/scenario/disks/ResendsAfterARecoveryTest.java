@@ -33,7 +33,7 @@ class ResendsAfterARecoveryTest {
 
       OrphanedTail tail = rollback.awaitTail();
 
-      assertThat(cluster.await(cluster.admin().findResent(tail)))
+      assertThat(cluster.await(cluster.admin().findResent(tail, false)))
           .as("the resent records, at seed %d", seed)
           .containsExactly(tail.from());
     }

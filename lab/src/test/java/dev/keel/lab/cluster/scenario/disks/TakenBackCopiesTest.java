@@ -66,7 +66,7 @@ class TakenBackCopiesTest {
     OrphanedTail tail = rollback.awaitTail();
 
     assertThat(rollback.recordsOf(tail)).containsExactly("resent", "equal");
-    assertThat(cluster.await(cluster.admin().findResent(tail))).containsExactly(tail.from());
+    assertThat(cluster.await(cluster.admin().findResent(tail, false))).containsExactly(tail.from());
   }
 
   private void createNamesakeWith(String value) {

@@ -543,7 +543,7 @@ class OrphanedTailTest {
   }
 
   private List<String> toRepublish(OrphanedTail tail) {
-    Set<Long> resent = cluster.await(cluster.admin().findResent(tail));
+    Set<Long> resent = cluster.await(cluster.admin().findResent(tail, false));
     List<String> values = export(tail);
     return IntStream.range(0, values.size())
         .filter(i -> !resent.contains(tail.from() + i))

@@ -7,6 +7,7 @@ import dev.keel.client.ProducerOptions;
 import dev.keel.client.Start;
 import dev.keel.common.Bytes;
 import dev.keel.common.Outcome;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
@@ -96,6 +97,21 @@ class SuccessorsResendTest {
     assertStoredOnce();
   }
 
+  @Test
+  void theSearchIsRefusedOnceRetentionHasDeletedTheResend() {
+    cluster.await(successor.send(TOPIC, "a", "a-resent"));
+    cluster.await(
+        cluster
+            .admin()
+            .alterTopic(TOPIC, old -> old.withRetention(1_000, TopicSettings.UNLIMITED)));
+    cluster.runFor(Duration.ofMinutes(2));
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).isEmpty();
+
+    assertThat(cluster.awaitFailure(cluster.admin().findResent(tail, false)).message())
+        .contains("--accept-duplicates");
+    assertThat(cluster.await(cluster.admin().findResent(tail, true))).isEmpty();
+  }
+
   private OrphanedTail orphanARecordInFlight() {
     cluster.createTopic(TOPIC);
     SimClient host = cluster.newClient();
@@ -127,7 +143,7 @@ class SuccessorsResendTest {
 
   /** As the command does. */
   private void republish() {
-    Set<Long> resent = cluster.await(cluster.admin().findResent(tail));
+    Set<Long> resent = cluster.await(cluster.admin().findResent(tail, false));
     List<String> values = valuesOf(tail);
     IntStream.range(0, values.size())
         .filter(i -> !resent.contains(tail.from() + i))
