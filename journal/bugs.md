@@ -280,7 +280,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [277](bugs/277-recovery-prefers-a-taken-back-namesake.md) | A vnode's recovery replaces a live topic with a namesake that a late rollback had taken back | fixed |
 | [278](bugs/278-two-slow-disks-of-a-vnode.md) | A vnode with two very slow disks takes minutes to move its segments off them | **open** |
 | [279](bugs/279-sarama-hangs-at-a-failed-batch.md) | After a long outage an idempotent Sarama producer could still hang | fixed |
-| [280](bugs/280-gateways-stall-at-one-cut-link.md) | With one link cut, the gateways at its two ends stall some topics for as long as the cut lasts | **open** |
+| [280](bugs/280-gateways-stall-at-one-cut-link.md) | With one link cut, the gateways at its two ends stalled some topics for as long as the cut lasted | fixed |
 | [281](bugs/281-removed-broker-still-rejoins.md) | A removed broker still joined again, if the missed broker had found its disk sound | fixed |
 | [282](bugs/282-new-client-among-dead-brokers.md) | A new client waited 3 s while three of nine brokers were down | fixed |
 | [283](bugs/283-inbound-hole-misses-two-seconds.md) | After the fix of 249, a link that dropped large packets inbound often cost about 3 s | fixed |
@@ -297,6 +297,8 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [295](bugs/295-follow-handler-stops-the-client.md) | A checked exception from a `follow` handler stopped the whole Java client | fixed |
 | [296](bugs/296-quota-expels-a-grpc-member.md) | A gRPC member was expelled while its request waited for the token's quota | fixed |
 | [297](bugs/297-quota-fails-keel-consume.md) | Under a quota, `keel consume` failed on a healthy cluster | fixed |
+| [298](bugs/298-packets-too-large-for-the-path.md) | A path that dropped only jumbo frames, or only a client's large packets, stalled produces unnoticed | fixed |
+| [299](bugs/299-black-holes-without-the-segment-limit.md) | Off Linux for x86-64, some paths that drop large packets still stall produces unnoticed | **open** |
 | [300](bugs/300-member-rejoins-at-latest.md) | After a recovery or a restore, a running member that had begun at `latest` skipped records | fixed |
 | [301](bugs/301-tiny-kafka-records-called-too-large.md) | Kafka's listener failed tiny records for good as too large | fixed |
 | [302](bugs/302-put-of-a-new-topic-gets-404.md) | The deletions of other topics starved a creation, and HTTP then said "create it first" | fixed |
@@ -308,6 +310,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [309](bugs/309-deletion-tells-possible-gap.md) | The deletion of a topic with an offline range told its readers `POSSIBLE_GAP` | fixed |
 | [310](bugs/310-resend-after-turning-tokens-on.md) | A named producer's resend was stored twice across the restart that turns tokens on | fixed |
 | [311](bugs/311-group-of-many-topics-deposes-leaders.md) | A group that read 10,000 topics stalled the control loops, and took no more members | fixed |
+| [312](bugs/312-survivor-missed-the-rollback.md) | A recovery from a witness that never heard of its rollback keeps the history that was taken back | **open** |
 
 ## Before the numbered list
 
