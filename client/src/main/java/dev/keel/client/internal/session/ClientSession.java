@@ -227,9 +227,13 @@ public final class ClientSession {
         new CompletableFuture<>(),
         () -> {
           Timer limit = loop.schedule(REQUEST_TIMEOUT, this::abort);
-          var unused =
-              first.whenComplete(
-                  (value, thrown) -> execute(new CompletableFuture<>(), () -> finish(limit)));
+          if (first.isDone()) {
+            finish(limit); // Before any call that was made after this one.
+          } else {
+            var unused =
+                first.whenComplete(
+                    (value, thrown) -> execute(new CompletableFuture<>(), () -> finish(limit)));
+          }
         });
     return closed.copy();
   }
