@@ -311,6 +311,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [310](bugs/310-resend-after-turning-tokens-on.md) | A named producer's resend was stored twice across the restart that turns tokens on | fixed |
 | [311](bugs/311-group-of-many-topics-deposes-leaders.md) | A group that read 10,000 topics stalled the control loops, and took no more members | fixed |
 | [312](bugs/312-survivor-missed-the-rollback.md) | A recovery from a witness that never heard of its rollback keeps the history that was taken back | **open** |
+| [313](bugs/313-upgrade-loses-topics.md) | The fix of 302 made an upgrade from an earlier build lose topics | fixed |
 
 ## Before the numbered list
 

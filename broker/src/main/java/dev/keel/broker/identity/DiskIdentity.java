@@ -35,8 +35,11 @@ public record DiskIdentity(
     boolean hasJoined,
     @Nullable Era promised,
     List<MemberState> initializers) {
+  /** It stands for the whole directory, so it also rises if a Raft entry changes its meaning. */
+  public static final int FORMAT_VERSION = 5;
+
   static final SingleRecordFile<DiskIdentity> FILE =
-      new SingleRecordFile<>("identity", 4, Codec.of(DiskIdentity.class));
+      new SingleRecordFile<>("identity", FORMAT_VERSION, Codec.of(DiskIdentity.class));
 
   private static final int ANNOUNCED_BOOTS = 4;
 

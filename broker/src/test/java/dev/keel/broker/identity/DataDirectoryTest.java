@@ -18,6 +18,8 @@ import dev.keel.storage.format.UnknownFormatException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
   private static final BrokerId ONE = new BrokerId("one");
@@ -134,10 +136,11 @@ class DataDirectoryTest {
     }
   }
 
-  @Test
-  void anIdentityOfAnotherVersionRefusesTheStartAndIsLeftAlone() {
-    new SingleRecordFile<>(
-            "identity", DiskIdentity.FILE.version() + 1, Codec.of(DiskIdentity.class))
+  /** The Raft logs of version 4 would be replayed wrongly. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, DiskIdentity.FORMAT_VERSION + 1})
+  void anIdentityOfAnotherVersionRefusesTheStartAndIsLeftAlone(int version) {
+    new SingleRecordFile<>("identity", version, Codec.of(DiskIdentity.class))
         .replace(disk, start(0));
 
     assertThatThrownBy(() -> start(0)).isInstanceOf(UnknownFormatException.class);

@@ -147,7 +147,7 @@ final class DiskFuzzer implements Fuzzer {
     if (input.oneIn(2)) {
       input.patch(identity, 0, identity.length);
     }
-    write(disk, "identity", singleRecord(3, identity));
+    write(disk, "identity", singleRecord(DiskIdentity.FORMAT_VERSION, identity));
     write(disk, "marks-a", singleRecord(1, input.rest()));
     try {
       DataDirectory directory = DataDirectory.claim(disk, new BrokerId("name0"), random);

@@ -11,7 +11,7 @@ final class Preamble {
   static final int BYTES = 6;
 
   private static final int MAGIC = 0x4B45454C;
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final List<Plane> PLANES = List.of(Plane.CONTROL, Plane.DATA, Plane.CLIENTS);
 
   private Preamble() {}

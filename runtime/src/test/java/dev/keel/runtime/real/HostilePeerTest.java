@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class HostilePeerTest {
-  private static final String PREAMBLE = "4b45454c0201";
+  private static final String PREAMBLE = "4b45454c0301";
   private static final Bytes HELLO = Bytes.utf8("hello");
 
   private final Loopback net = new Loopback(Duration.ofDays(1));
@@ -37,7 +37,7 @@ class HostilePeerTest {
       strings = {
         "474554202f20485454502f312e310d0a", // an HTTP request
         "4b45454c7f01", // a later version
-        "4b45454c0207", // no such plane
+        "4b45454c0307", // no such plane
         PREAMBLE + "01000001", // one byte too long
         PREAMBLE + "ffffffff"
       })

@@ -15,6 +15,6 @@ class PreambleTest {
             Stream.of(Plane.CONTROL, Plane.DATA, Plane.CLIENTS)
                 .map(Preamble::of)
                 .map(ByteBufUtil::hexDump))
-        .containsExactly("4b45454c0200", "4b45454c0201", "4b45454c0202");
+        .containsExactly("4b45454c0300", "4b45454c0301", "4b45454c0302");
   }
 }

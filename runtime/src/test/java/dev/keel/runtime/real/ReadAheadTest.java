@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Timeout;
 /** How far an I/O thread reads ahead of the loop that handles its frames. */
 @Timeout(120)
 class ReadAheadTest {
-  private static final byte[] CLIENTS_PREAMBLE = {'K', 'E', 'E', 'L', 2, 2};
+  private static final byte[] CLIENTS_PREAMBLE = {'K', 'E', 'E', 'L', 3, 2};
 
   /** It is only how long a missing bound has to show itself. */
   private static final Duration QUIET = Duration.ofSeconds(2);

@@ -159,7 +159,7 @@ class RealNetworkTest {
   @Test
   void aPortCanBeBoundAgainWhileItsOldConnectionsLinger() throws Exception {
     net.serveEchoes();
-    try (Socket old = net.raw("4b45454c0101" + "00000000");
+    try (Socket old = net.raw("4b45454c0301" + "00000000");
         var successor = new Loopback()) {
       old.getInputStream().readNBytes(4);
       net.close();

@@ -15,7 +15,7 @@ enum FloodedListener {
   GRPC(2, 1_300),
   KAFKA(3, 1_300);
 
-  private static final String KEEL_PREAMBLE = "KEEL\2\2";
+  private static final String KEEL_PREAMBLE = "KEEL\3\2";
 
   /** More than the listener takes when a process may open 20,000 files. */
   final int heldConnections;

@@ -25,7 +25,7 @@ class TlsClusterIT {
   private static final List<String> SENDERS = List.of("java", "curl", "kcat", "python", "node");
 
   /** The preamble of a connection by which one broker replicates to another. */
-  private static final String DATA_PLANE = "KEEL\2\1";
+  private static final String DATA_PLANE = "KEEL\3\1";
 
   @AutoClose private final TappedCluster cluster = new TappedCluster();
 

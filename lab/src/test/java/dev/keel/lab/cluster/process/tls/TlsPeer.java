@@ -60,7 +60,7 @@ final class TlsPeer {
       OutputStream out = socket.getOutputStream();
       out.write(
           ByteBuffer.allocate(10 + frame.length())
-              .put(new byte[] {'K', 'E', 'E', 'L', 2, planeNumber})
+              .put(new byte[] {'K', 'E', 'E', 'L', 3, planeNumber})
               .putInt(frame.length())
               .put(frame.array(), frame.offset(), frame.length())
               .array());
