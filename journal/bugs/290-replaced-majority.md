@@ -1,12 +1,13 @@
 # 290. A majority that was to be off can acknowledge records that are lost
 
 **Showed:** on the simulator. Two brokers of three were suspended with their clocks. An operator replaced them, and recovered the root and the vnode. They woke, and acknowledged records that no reader gets.
-Out of the survivor's reach they went on for as long as the cut. Within its reach they stopped in under a second, in six runs with three and five brokers.
+Out of the survivor's reach they went on for as long as the cut. Within its reach they stopped serving in under a second, in six runs with three and five brokers.
+But that was with the stand-ins running. Without those they went on for good, even after a restart, which was [306](306-old-volumes-outvote-a-recovery.md).
 
 **Found by:** a developer, as the limit of the fix of [148](148-frozen-through-a-revival.md).
 
 **Cause:** they are a quorum of the roster that they last knew, and hold a majority of the segment and of its vnode. So every check that they make is answered among themselves.
-Brokers that [a restore misses](289-missed-brokers-use-the-copies.md) are in the same place, if they are a majority of their roster.
+Brokers that [a restore misses](289-missed-brokers-use-the-copies.md) are in the same place, if they are a majority of their roster. So are lost volumes that are started again while every survivor is down or cut off: that needs no suspension.
 
 **Open:** no fix exists. Take two runs in which a majority is suspended with its clocks, and wakes cut off from the rest. In one the operator has done nothing, and in the other has replaced it.
 

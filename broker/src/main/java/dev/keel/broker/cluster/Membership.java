@@ -187,7 +187,8 @@ public final class Membership {
             calls,
             addresses.seeds(),
             identity.history(),
-            rollbackCheck::hasPassed);
+            rollbackCheck::hasPassed,
+            rollbackCheck::stopAsFenced);
     minorityDetector = new MinorityDetector(loop, members, rosterPeers, gossipMessenger);
     isolationDetector = new IsolationDetector(rosterPeers, gossipMessenger);
     this.proof = proof;

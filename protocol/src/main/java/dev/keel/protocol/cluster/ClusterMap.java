@@ -111,6 +111,14 @@ public record ClusterMap(
             .orElse(0);
   }
 
+  /**
+   * The same, but a recovery of the root counts too, for a disk that has left and holds no replica.
+   */
+  public long fencedByAnyRecoverySince(DiskId disk) {
+    boolean hasLeft = hasRecordOf(disk) && !uses(disk);
+    return Math.max(fencedSince(disk), hasLeft ? Era.of(epoch).firstEpoch() : 0);
+  }
+
   /** The roster without the lost. */
   public List<Broker> serving() {
     return roster.stream().filter(broker -> !isLost(broker.disk())).toList();

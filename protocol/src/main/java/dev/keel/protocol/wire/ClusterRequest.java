@@ -122,6 +122,9 @@ public sealed interface ClusterRequest<R> extends Request<R> {
      * @param sinceRemovalNanos since the peer last saw a disk leave the roster, or the highest long
      * @param onRoster whether the peer's disk is on the roster of its own map
      * @param neverHadCaller whether the peer's map is later, and has never had the caller's disk
+     * @param fencedSince the epoch by which a recovery had given up the caller's disk, if the
+     *     peer's watermarks show it to be that very disk; or zero
+     * @param copied whether the peer's directory shows signs of being a copy
      */
     public record Verdict(
         BrokerId peer,
@@ -130,7 +133,9 @@ public sealed interface ClusterRequest<R> extends Request<R> {
         long epoch,
         long sinceRemovalNanos,
         boolean onRoster,
-        boolean neverHadCaller) {}
+        boolean neverHadCaller,
+        long fencedSince,
+        boolean copied) {}
 
     public enum Finding {
       @Tag(0)
@@ -155,13 +160,15 @@ public sealed interface ClusterRequest<R> extends Request<R> {
   /**
    * Asks for the map of a broker whose gossip showed a later epoch. It is refused to a disk that
    * has been rolled back, since a restored cluster must not take the map of the one that it
-   * replaces.
+   * replaces. It fails with {@code CONFLICT} if a recovery has given up the caller's disk since
+   * that epoch, and the map cannot be given yet.
    *
    * @param first whether the caller has no map. It is then given one even so, as an empty disk
    *     would be: without a roster it could never check its disk
+   * @param epoch of the caller's map
    */
   @Tag(510)
-  record PullMap(DiskHistory history, boolean first)
+  record PullMap(DiskHistory history, boolean first, long epoch)
       implements ClusterRequest<ClusterMap>, BetweenBrokers {}
 
   /** Asks the root's leader to raise the feature level to at least {@code level}. */

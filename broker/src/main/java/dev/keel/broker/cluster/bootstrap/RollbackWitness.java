@@ -13,18 +13,30 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Compares other disks with the flush watermarks that this broker has seen of them, and their maps
  * with its own.
  */
 public final class RollbackWitness {
+  private static final Logger LOG = LoggerFactory.getLogger(RollbackWitness.class);
+
   private final DiskId self;
   private final WatermarkTracker watermarks;
   private final ClusterMapStore mapStore;
   private final Set<DiskId> behind = new HashSet<>();
   private final Set<DiskId> confirmed = new HashSet<>();
   private final Set<BrokerId> ofAnotherHistory = new HashSet<>();
+
+  /**
+   * The disks that a recovery has given up, and that still have all that they were seen to flush.
+   */
+  private final Set<DiskId> intactButFenced = new HashSet<>();
+
+  /** The peers that run on such a disk, with its old map. */
+  private final Set<BrokerId> fencedPeers = new HashSet<>();
 
   public RollbackWitness(DiskId self, WatermarkTracker watermarks, ClusterMapStore mapStore) {
     this.self = self;
@@ -41,9 +53,14 @@ public final class RollbackWitness {
           boolean lostWrites = seen.stream().anyMatch(history::isBehind);
           behind.remove(disk);
           confirmed.remove(disk);
+          intactButFenced.remove(disk);
           if (!seen.isEmpty()) {
             (lostWrites ? behind : confirmed).add(disk);
           }
+          if (confirmed.contains(disk)) {
+            intactButFenced.add(disk);
+          }
+          intactButFenced.removeIf(other -> fencedSince(other) == 0);
           behind.removeIf(other -> !isInUse(other));
           confirmed.removeIf(other -> !isOnRoster(other));
           isBehind.accept(lostWrites);
@@ -66,12 +83,30 @@ public final class RollbackWitness {
         lostWrites -> {
           ofAnotherHistory.removeIf(
               peer -> peer.equals(verdict.peer()) || asked.brokerNamed(peer).isEmpty());
-          if (mapsDisagree && !behind.contains(disk)) {
+          boolean wasFenced = fencedPeers.remove(verdict.peer());
+          fencedPeers.removeIf(peer -> asked.brokerNamed(peer).isEmpty());
+          if (mapsDisagree && !verdict.copied() && verdict.epoch() < fencedSince(disk)) {
+            fencedPeers.add(verdict.peer());
+            if (!wasFenced) {
+              LOG.warn(
+                  "Broker {} runs on a data directory that a recovery has given up, and counts in no quorum until it has joined anew. If this broker waits, start that one with its latest directory, or an empty one.",
+                  verdict.peer());
+            }
+          } else if (mapsDisagree && !behind.contains(disk)) {
             ofAnotherHistory.add(verdict.peer());
             confirmed.remove(disk);
           }
           isBehind.accept(lostWrites || mapsDisagree);
         });
+  }
+
+  /**
+   * The epoch by which a recovery had given up a disk that has been examined, or zero. It is zero
+   * too if the disk is behind or was never seen, since it may then be a restored copy.
+   */
+  long fencedSince(DiskId disk) {
+    ClusterMap map = mapStore.current();
+    return map != null && intactButFenced.contains(disk) ? map.fencedByAnyRecoverySince(disk) : 0;
   }
 
   boolean isBehind(DiskId disk) {
@@ -92,10 +127,13 @@ public final class RollbackWitness {
 
   /**
    * Whether most peers are behind, even if so many more prove sound. In a large cluster a broker
-   * has watermarks of a few peers only, so this counts just those.
+   * has watermarks of a few peers only, so this counts just those. Disks that a recovery has given
+   * up are no sign of a restore by themselves.
    */
   boolean areMostBehind(long moreSound) {
-    return behind.size() + ofAnotherHistory.size() > Math.max(1, confirmed.size() + moreSound);
+    int restored = behind.size() + ofAnotherHistory.size();
+    return restored > 0
+        && restored + fencedPeers.size() > Math.max(1, confirmed.size() + moreSound);
   }
 
   private boolean isInUse(DiskId disk) {

@@ -88,6 +88,7 @@ public final class StartupRollbackCheck {
   private final ClusterMapStore mapStore;
   private final RosterPeers rosterPeers;
   private final RollbackWitness witness;
+  private final RecoveryFenceCheck fence;
   private final TimedCalls calls;
   private final Consumer<String> onRollback;
   private final Consumer<Failure> onMustStop;
@@ -127,6 +128,7 @@ public final class StartupRollbackCheck {
     this.mapStore = mapStore;
     this.rosterPeers = rosterPeers;
     this.witness = witness;
+    this.fence = new RecoveryFenceCheck(mapStore, !doubts.isEmpty());
     this.calls = calls;
     this.onRollback = onRollback;
     this.onMustStop = onMustStop;
@@ -223,21 +225,28 @@ public final class StartupRollbackCheck {
                     map == null ? 0 : map.epoch(),
                     lastRemovalNanos == null ? Long.MAX_VALUE : loop.nanoTime() - lastRemovalNanos,
                     map != null && map.broker(identity.disk()).isPresent(),
-                    map != null && map.hasNeverHad(check.history().disk(), check.epoch()))));
+                    map != null && map.hasNeverHad(check.history().disk(), check.epoch()),
+                    witness.fencedSince(check.history().disk()),
+                    !doubts.isEmpty())));
   }
 
   /** Answers with this broker's map, unless that might be of a history that a restore has ended. */
   public void giveMap(PullMap request, Callback<ClusterMap> done) {
     ClusterMap map = mapStore.current();
-    if (map == null || !hasPassed()) {
+    DiskId caller = request.history().disk();
+    if (map == null || (!hasPassed() && map.fencedByAnyRecoverySince(caller) <= request.epoch())) {
       done.refuse(ErrorCode.UNAVAILABLE, "This broker is still starting.");
       return;
     }
-    DiskId caller = request.history().disk();
     witness.examine(
         request.history(),
         behind -> {
-          if (request.first()) {
+          boolean fenced = !map.uses(caller) && request.epoch() < witness.fencedSince(caller);
+          if (fenced && !(hasPassed() && witness.areMostWith(map, members::isUp))) {
+            done.fail(RecoveryFenceCheck.FENCED);
+          } else if (!hasPassed()) {
+            done.refuse(ErrorCode.UNAVAILABLE, "This broker is still starting.");
+          } else if (request.first()) {
             done.ok(map);
           } else if (behind) {
             done.refuse(ErrorCode.WRONG_CLUSTER, "The caller's disk is an old copy.");
@@ -250,6 +259,13 @@ public final class StartupRollbackCheck {
             done.ok(map);
           }
         });
+  }
+
+  /** A peer has refused its map so. A broker that serves would acknowledge what nobody reads. */
+  public void stopAsFenced() {
+    if (hasPassed() && doubts.isEmpty()) {
+      stop(RecoveryFenceCheck.FENCED.message());
+    }
   }
 
   private CheckDisk.Finding findingOf(boolean behind) {
@@ -300,6 +316,7 @@ public final class StartupRollbackCheck {
     if (state == State.FAILED) {
       return;
     }
+    fence.hear(verdict);
     String evidence =
         "This data directory is an old copy, or its journal has lost its end: broker %s saw disk %s flush more."
             .formatted(verdict.peer(), identity.disk());
@@ -353,7 +370,9 @@ public final class StartupRollbackCheck {
     if (answered.add(peer)) {
       loop.schedule(RECHECK_DELAY, () -> dueAgain.add(peer));
     }
-    if (disputing.contains(peer) || (peerIsBehind && state != State.PASSED)) {
+    if (disputing.contains(peer)
+        || fence.isFencedBy(peer)
+        || (peerIsBehind && state != State.PASSED)) {
       dueAgain.add(peer);
     } else {
       dueAgain.remove(peer);
@@ -379,6 +398,7 @@ public final class StartupRollbackCheck {
       state = restsOnStandIns() ? state : State.PASSED;
     } else if (!witness.areMostBehind(0)
         && !isDisputed()
+        && !fence.awaitsRecoveredMap()
         && rosterPeers.isQuorumToStart(agreeing)
         && !awaitsWitnesses()) {
       state = restsOnStandIns() ? State.PASSED_BY_STAND_INS : State.PASSED;

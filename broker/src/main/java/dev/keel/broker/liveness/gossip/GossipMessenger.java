@@ -36,6 +36,7 @@ public final class GossipMessenger {
   private final List<Address> seeds;
   private final DiskHistory history;
   private final BooleanSupplier hasPassedCheck;
+  private final Runnable onFenced;
   private boolean pulling;
   private boolean pullingTokens;
   private long messagesHeard;
@@ -47,7 +48,9 @@ public final class GossipMessenger {
       TimedCalls calls,
       List<Address> seeds,
       DiskHistory history,
-      BooleanSupplier hasPassedCheck) {
+      BooleanSupplier hasPassedCheck,
+      Runnable onFenced) {
+    this.onFenced = onFenced;
     this.hasPassedCheck = hasPassedCheck;
     this.seeds = seeds;
     this.history = history;
@@ -328,14 +331,20 @@ public final class GossipMessenger {
       return;
     }
     pulling = true;
+    long epoch = saved.epoch();
     calls.call(
         from,
-        new ClusterRequest.PullMap(history, !saved.hasOrIsSavingMap()),
+        new ClusterRequest.PullMap(history, !saved.hasOrIsSavingMap(), epoch),
         PATIENCE,
         result -> {
           pulling = false;
           if (result instanceof Result.Ok<ClusterMap>(var map)) {
             adopt(map, from, isSeed);
+          } else if (result instanceof Result.Failed<ClusterMap>(var failure)
+              && failure.code() == ErrorCode.CONFLICT
+              && epoch > 0
+              && saved.epoch() == epoch) {
+            onFenced.run();
           }
         });
   }
