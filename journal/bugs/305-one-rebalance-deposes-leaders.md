@@ -6,7 +6,7 @@
 
 **Cause:** a rebalance searched all of a topic's subscribers for each range, and merged their keys one by one, while Raft applied it on every replica.
 
-**Fix:** the subscribers are kept in order of load (`MemberLoads`), and their keys are merged in pairs. The assignment is the same as before.
+**Fix:** a topic's least loaded subscriber is searched for only after a range has moved, and their keys are merged in pairs. The assignment is the same as before.
 
 **Test:** `AssignorTest` counts the bytes that a rebalance allocates. That shows the merge. The search allocated nothing, so only the tester's script shows it.
 

@@ -16,7 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
+import java.util.Set;
 
 /**
  * Assigns the topics' current ranges evenly among members, moving as few as it can, like Kafka's
@@ -28,14 +28,36 @@ final class Assignor {
   private static final class Slot {
     final TopicName topic;
     final KeyRange range;
-    final NavigableSet<Integer> subscribers;
+    final Subscribers subscribers;
     int target = -1;
     boolean leaving;
 
-    Slot(TopicName topic, KeyRange range, NavigableSet<Integer> subscribers) {
+    Slot(TopicName topic, KeyRange range, Subscribers subscribers) {
       this.topic = topic;
       this.range = range;
       this.subscribers = subscribers;
+    }
+  }
+
+  /** One topic's. To search them again for each of its ranges would stall the control loop. */
+  private final class Subscribers {
+    private final int[] indexes;
+    private int least;
+    private long foundAtChange = -1;
+
+    Subscribers(Set<Integer> members) {
+      this.indexes = members.stream().mapToInt(member -> member).toArray();
+    }
+
+    int leastLoaded() {
+      if (foundAtChange != changes) {
+        foundAtChange = changes;
+        least = indexes[0];
+        for (int member : indexes) {
+          least = load[member] < load[least] ? member : least;
+        }
+      }
+      return least;
     }
   }
 
@@ -46,11 +68,12 @@ final class Assignor {
   private final Map<TopicName, Map<Integer, OwnedKeys>> byTopic = new HashMap<>();
 
   private final Map<TopicName, KeySet> owned = new HashMap<>();
-  private final MemberLoads loads;
+  private final int[] load;
+  private long changes;
 
   private Assignor(List<Member> members) {
     this.members = members;
-    this.loads = new MemberLoads(members.size());
+    this.load = new int[members.size()];
     for (int i = 0; i < members.size(); i++) {
       for (OwnedKeys ownedKeys : members.get(i).ownedKeys()) {
         byTopic
@@ -65,7 +88,6 @@ final class Assignor {
       List<Member> members, List<SubscribedTopic> subscribedTopics, Generation generation) {
     Assignor assignor = new Assignor(members);
     subscribedTopics.forEach(subscribedTopic -> assignor.keepWithOwners(subscribedTopic.layout()));
-    assignor.loads.sort();
     assignor.assignUnowned();
     assignor.balance();
     return assignor.assignedMembers(generation);
@@ -85,10 +107,10 @@ final class Assignor {
             subscribers.entrySet().stream()
                 .map(subscriber -> subscriber.getValue().keys().at(subscriber.getKey()))
                 .toList());
-    NavigableSet<Integer> byLoad = loads.orderOf(subscribers.keySet());
+    var candidates = new Subscribers(subscribers.keySet());
     owned.put(topic, new KeySet(owners));
     for (KeyRange range : layout.assignableRanges()) {
-      Slot slot = new Slot(topic, range, byLoad);
+      Slot slot = new Slot(topic, range, candidates);
       slots.add(slot);
       KeySet.of(range).select(owners).present().stream()
           .findFirst()
@@ -104,7 +126,7 @@ final class Assignor {
   private void assignUnowned() {
     slots.stream()
         .filter(slot -> slot.target < 0)
-        .forEach(slot -> give(slot, slot.subscribers.first()));
+        .forEach(slot -> give(slot, slot.subscribers.leastLoaded()));
   }
 
   /**
@@ -116,9 +138,9 @@ final class Assignor {
     for (boolean moved = true; moved; ) {
       moved = false;
       for (Slot slot : leavingFirst) {
-        int other = slot.subscribers.first();
-        if (loads.of(slot.target) > loads.of(other) + 1) {
-          loads.add(slot.target, -1);
+        int other = slot.subscribers.leastLoaded();
+        if (load[slot.target] > load[other] + 1) {
+          load[slot.target]--;
           give(slot, other);
           moved = true;
         }
@@ -155,6 +177,7 @@ final class Assignor {
 
   private void give(Slot slot, int member) {
     slot.target = member;
-    loads.add(member, 1);
+    load[member]++;
+    changes++;
   }
 }

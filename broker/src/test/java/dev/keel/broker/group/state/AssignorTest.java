@@ -41,4 +41,31 @@ class AssignorTest {
     assertThat((threads.getCurrentThreadAllocatedBytes() - before) / RANGES).isLessThan(8_000);
     assertThat(again).isEqualTo(settled);
   }
+
+  @Test
+  void norRangesTimesTheSetsOfSubscribers() {
+    List<SubscribedTopic> topics =
+        IntStream.range(1, 512)
+            .mapToObj(
+                i -> new TopicLayout(new TopicName("t" + i), new TopicId(i), 1, KeyRange.cut(32)))
+            .map(layout -> SubscribedTopic.from(layout, StepFunction.ZERO))
+            .toList();
+    List<Member> members = IntStream.range(0, 9).mapToObj(bit -> readerOf(topics, bit)).toList();
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    var unused = Assignor.assign(members, topics, Generation.NONE.next());
+
+    assertThat((threads.getCurrentThreadAllocatedBytes() - before) / (511 * 32)).isLessThan(4_000);
+  }
+
+  /** Of the topics whose ids have that bit. */
+  private static Member readerOf(List<SubscribedTopic> topics, int bit) {
+    return new Member(
+        new MemberId(Generation.NONE, bit),
+        topics.stream()
+            .filter(topic -> (topic.layout().id().value() >> bit & 1) == 1)
+            .map(topic -> new OwnedKeys(topic.topic(), StepFunction.NONE, KeySet.NONE))
+            .toList());
+  }
 }
