@@ -305,6 +305,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [303](bugs/303-recovery-repeats-a-taken-back-deletion.md) | A vnode's recovery deletes a live topic, by a deletion that a late rollback had taken back | fixed |
 | [304](bugs/304-recovery-repeats-a-taken-back-expiry.md) | A vnode's recovery drops live records, by an expiry that a late rollback had taken back | fixed |
 | [305](bugs/305-one-rebalance-deposes-leaders.md) | One join to a large group stalled the control loops, and deposed leaders | fixed |
+| [306](bugs/306-old-volumes-outvote-a-recovery.md) | Lost volumes that returned after a recovery became the cluster again | fixed |
 | [307](bugs/307-republish-after-the-resends-expired.md) | `orphans republish` stored a resent record again, once retention had deleted the resend | fixed |
 | [308](bugs/308-repeated-republish-stores-twice.md) | A repeat of `orphans republish` stored its own records again, if a resend had expired in between | fixed |
 | [309](bugs/309-deletion-tells-possible-gap.md) | The deletion of a topic with an offline range told its readers `POSSIBLE_GAP` | fixed |
@@ -312,6 +313,8 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [311](bugs/311-group-of-many-topics-deposes-leaders.md) | A group that read 10,000 topics stalled the control loops, and took no more members | fixed |
 | [312](bugs/312-survivor-missed-the-rollback.md) | A recovery from a witness that never heard of its rollback keeps the history that was taken back | **open** |
 | [313](bugs/313-upgrade-loses-topics.md) | The fix of 302 made an upgrade from an earlier build lose topics | fixed |
+| [314](bugs/314-frozen-member-keeps-keys-under-quota.md) | The fix of 296 let a frozen member under a quota keep its keys for up to 60 s | fixed |
+| [322](bugs/322-mixed-group-deposes-leaders.md) | The first fix of 305 stalled the control loops for a group whose members read different topics | fixed |
 
 ## Before the numbered list
 

@@ -8,8 +8,12 @@ import dev.keel.common.Cursor;
 import dev.keel.gateway.api.FetchLimits;
 import dev.keel.protocol.access.Permission;
 import dev.keel.protocol.access.Right;
+import dev.keel.protocol.group.FencingToken;
+import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.result.Failure;
 import dev.keel.runtime.access.ByteQuota;
 import dev.keel.runtime.access.Principal;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import keel.v1.ConsumeRequest;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +27,7 @@ final class ConsumeResponder implements Responder<ConsumeRequest, keel.v1.Delive
   private final FetchSession session;
   private final ByteQuota quota;
   private volatile @Nullable Cursor lastCursor;
+  private @Nullable Long throttledNanos;
   private CompletableFuture<?> heartbeat = CompletableFuture.completedFuture(null);
 
   ConsumeResponder(GroupCalls calls, Principal caller) {
@@ -35,16 +40,14 @@ final class ConsumeResponder implements Responder<ConsumeRequest, keel.v1.Delive
 
   @Override
   public CompletableFuture<keel.v1.Delivery> respond(ConsumeRequest request) {
-    Cursor cursor = KeelService.cursorOf(request.getCursor());
-    FetchLimits limits =
-        RecordMessages.limitsOf(
-            request.getMaxRecords(), request.getWaitMs(), request.getSkipExpired());
+    throttledNanos = null;
+    FetchLimits limits = limitsOf(request);
     CompletableFuture<Delivery> fetched =
         session.fetch(
             new FetchRequest(
                 KeelService.memberOf(request.getMember()),
                 KeelService.tokenOf(request.getToken()),
-                cursor == null ? lastCursor : cursor,
+                cursorOf(request),
                 limits.max(),
                 limits.maxWait(),
                 limits.skipExpired()));
@@ -59,15 +62,42 @@ final class ConsumeResponder implements Responder<ConsumeRequest, keel.v1.Delive
         });
   }
 
-  /** The fetch that follows reports whatever is wrong with the member. */
+  /**
+   * It is a heartbeat for as long as it asked to wait, like any fetch. Then the member must ask
+   * again, to show that it is not frozen.
+   */
   @Override
-  public void whileThrottled(ConsumeRequest request) {
-    if (heartbeat.isDone()) {
-      heartbeat =
-          CompletableFuture.completedFuture(request.getMember())
-              .thenApply(KeelService::memberOf)
-              .thenCompose(calls::heartbeat);
+  public @Nullable CompletableFuture<keel.v1.Delivery> whileThrottled(ConsumeRequest request) {
+    MemberRef member = KeelService.memberOf(request.getMember());
+    long now = System.nanoTime();
+    throttledNanos = throttledNanos == null ? now : throttledNanos;
+    if (now - throttledNanos < limitsOf(request).maxWait().toNanos()) {
+      heartbeat = heartbeat.isDone() ? calls.heartbeat(member) : heartbeat;
+      return null;
     }
+    throttledNanos = null;
+    FencingToken token = KeelService.tokenOf(request.getToken());
+    String cursor = Objects.toString(cursorOf(request), "");
+    return calls
+        .heartbeat(member)
+        .thenApply(
+            assignment -> {
+              Failure stale = token.refusalIfStale(assignment.token());
+              if (stale != null) {
+                throw stale.toException();
+              }
+              return keel.v1.Delivery.newBuilder().setCursor(cursor).build();
+            });
+  }
+
+  private @Nullable Cursor cursorOf(ConsumeRequest request) {
+    Cursor given = KeelService.cursorOf(request.getCursor());
+    return given == null ? lastCursor : given;
+  }
+
+  private static FetchLimits limitsOf(ConsumeRequest request) {
+    return RecordMessages.limitsOf(
+        request.getMaxRecords(), request.getWaitMs(), request.getSkipExpired());
   }
 
   @Override

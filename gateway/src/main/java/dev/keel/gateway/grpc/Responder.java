@@ -2,6 +2,7 @@ package dev.keel.gateway.grpc;
 
 import dev.keel.runtime.access.ByteQuota;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Works out the responses of one call, one at a time. */
 interface Responder<Q, R> {
@@ -13,8 +14,13 @@ interface Responder<Q, R> {
     return ByteQuota.UNLIMITED;
   }
 
-  /** Called about twice a second while a request waits for the quota. */
-  default void whileThrottled(Q request) {}
+  /**
+   * Called about twice a second while a request waits for the quota. It may give an answer that has
+   * no records, which is not charged.
+   */
+  default @Nullable CompletableFuture<R> whileThrottled(Q request) {
+    return null;
+  }
 
   default void close() {}
 }

@@ -10,6 +10,7 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.runtime.access.Principal;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ final class SequentialCall<Q extends Message, R extends Message> extends ServedC
   private int longestRequestBytes;
   private @Nullable Q request;
   private boolean busy;
+  private boolean charged;
 
   SequentialCall(
       ServerCall<byte[], R> call,
@@ -79,10 +81,7 @@ final class SequentialCall<Q extends Message, R extends Message> extends ServedC
       return;
     }
     if (request != null) {
-      Q next = request;
-      if (!isThrottled(responder.quota(), () -> responder.whileThrottled(next))) {
-        respond(next);
-      }
+      respond(request, isThrottled(responder.quota()));
     } else if (!hasNoMoreRequests()) {
       requestNext();
     } else if (type.clientSendsOneMessage()) {
@@ -98,13 +97,16 @@ final class SequentialCall<Q extends Message, R extends Message> extends ServedC
     releaseIfOver();
   }
 
-  private void respond(Q current) {
-    busy = true;
-    if (!type.clientSendsOneMessage()) {
-      request = null;
-    }
+  private void respond(Q current, boolean throttled) {
     try {
-      resources.whenDone(responder.respond(current), this::responded);
+      CompletableFuture<R> response =
+          throttled ? responder.whileThrottled(current) : responder.respond(current);
+      if (response != null) {
+        busy = true;
+        charged = !throttled;
+        request = type.clientSendsOneMessage() ? request : null;
+        resources.whenDone(response, this::responded);
+      }
     } catch (RuntimeException refusal) {
       busy = false;
       fail(GrpcErrors.failureOf(refusal));
@@ -123,7 +125,7 @@ final class SequentialCall<Q extends Message, R extends Message> extends ServedC
     } else if (!changesState && !reserve(response)) {
       fail(MemoryBudget.EXHAUSTED); // Only a read can still be refused, or be very large.
     } else {
-      responder.quota().charge(response.getSerializedSize(), System.nanoTime());
+      responder.quota().charge(charged ? response.getSerializedSize() : 0, System.nanoTime());
       send(response);
       if (type.serverSendsOneMessage()) {
         succeed();

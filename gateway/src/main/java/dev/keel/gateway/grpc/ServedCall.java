@@ -104,13 +104,8 @@ abstract class ServedCall<R extends Message> extends ServerCall.Listener<byte[]>
 
   /** Whether the caller is over its quota. If so, the call proceeds once that has ended. */
   final boolean isThrottled(ByteQuota quota) {
-    return isThrottled(quota, () -> {});
-  }
-
-  final boolean isThrottled(ByteQuota quota, Runnable meanwhile) {
     long delayNanos = quota.delayNanos(System.nanoTime());
     if (delayNanos > 0 && quotaTimer == null) {
-      meanwhile.run();
       quotaTimer =
           resources
               .thread()

@@ -32,7 +32,29 @@ class OverQuotaIT {
             .build();
     assertThat(GRPC.ask(secret, KeelGrpc.getConsumeMethod(), consume).getRecordsList()).hasSize(1);
 
-    assertThat(GRPC.codeOf(secret, KeelGrpc.getConsumeMethod(), consume)).isNull();
+    assertThat(
+            GRPC.codeOf(
+                secret, KeelGrpc.getConsumeMethod(), consume.toBuilder().setWaitMs(20_000).build()))
+        .isNull();
+  }
+
+  /** The debt would take days to pay. A frozen member does not ask again, and so loses its keys. */
+  @Test
+  void butIsAnsweredOnceItHasWaitedAsLongAsItAsked() {
+    CLUSTER.fill(CLUSTER.createTopic("tides"), 1, 900_000);
+    String secret = tokenWithQuota(1);
+    var join = JoinRequest.newBuilder().setGroup("customs").addTopics("tides").build();
+    Membership joined = GRPC.ask(secret, KeelGrpc.getJoinMethod(), join);
+    var consume =
+        ConsumeRequest.newBuilder().setMember(joined.getMember()).setToken(joined.getToken());
+    String cursor = GRPC.ask(secret, KeelGrpc.getConsumeMethod(), consume.build()).getCursor();
+
+    var empty =
+        GRPC.ask(
+            secret, KeelGrpc.getConsumeMethod(), consume.setCursor(cursor).setWaitMs(500).build());
+
+    assertThat(empty.getRecordsList()).isEmpty();
+    assertThat(empty.getCursor()).isEqualTo(cursor);
   }
 
   @Test
