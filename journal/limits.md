@@ -161,7 +161,7 @@ two [at 100 brokers](failure-detector.md), 32 s in [the three stories](the-three
 | Kafka's Java producer can have over five batches unacknowledged after a change of leader | fixed | 193: `IdempotentProduceTest` |
 | KafkaJS can mislabel its connection to the leader, and then fails its sends until it is replaced | **not settled** | It no longer loses them (293). It takes a race within KafkaJS, or a change of the roster (274). Listing no seed would prevent both, and strand other producers at a failover |
 | On a very busy machine, clients waited 2.2 to 8 s at one broker's failure | **not settled** | Some are 78 and 232. In [one traced run](results/outside-checks.md) busy threads waited five times as long for a core as they ran, and about 1 s of the worst wait stayed unexplained. At e1d4b1fd, 20 more misses of up to 21 s, and one wait of 5.9 s at a return, were not traced |
-| `ChaosIT` twice never began its faults | **not settled** | Probably the test's fault. Before them it waited until both groups had billed one whole sweep of records. But its members take 15 to 20 s over some batches, and one topic keeps 8 s. That wait now takes any billed record of this topic; the checks after the faults are unchanged. A shorter wait was traced, and those two were not. No other test has such a topic |
+| `ChaosIT` twice never began its faults | **not settled** | Probably the test's fault. Before them it waited until both groups had billed one whole sweep of records. But its members take 15 to 20 s over some batches, and one topic keeps 8 s. That wait now takes any billed record of this topic, which a second reader accepted, though it is looser; the checks after the faults are unchanged. A shorter wait was traced, and those two were not. No other test has such a topic |
 | `OverloadTest`'s two cases of disks that cannot keep up fail on about one other seed in ten | fixed | 207 |
 | Seed 3002715 of `simulate` fails at 4b158c97 | fixed | A fault of the harness. A broker rightly stopped at an injected failure of fsync, in a restart of its own. That now counts as a crash, which only such a failure excuses: `FailedRestartTest` |
 | `DamageTest` no longer demands that a read notices a flipped header or root | fixed | It does again, for every byte that the file had before 159 |

@@ -111,11 +111,12 @@ record TopicEndpoints(ClusterAdmin admin) {
 
   /** If the attempt to create it may have worked, the request as a whole was not refused. */
   private static TopicDescription failAfter(KeelException creating, Throwable altering) {
-    if (altering.getCause() instanceof KeelException e && e.code() == ErrorCode.NO_SUCH_TOPIC) {
-      throw creating; // The conflict was not with a topic that exists.
-    }
-    if (!Failure.of(creating).isRefusal() && altering.getCause() instanceof KeelException known) {
-      throw Failure.of(known).withOutcome(Outcome.UNKNOWN).toException();
+    if (altering.getCause() instanceof KeelException known) {
+      if (!Failure.of(creating).isRefusal()) {
+        throw Failure.of(known).withOutcome(Outcome.UNKNOWN).toException();
+      } else if (known.code() == ErrorCode.NO_SUCH_TOPIC) {
+        throw creating; // The conflict was not with a topic that exists.
+      }
     }
     throw new CompletionException(altering);
   }
