@@ -4,11 +4,14 @@ import dev.keel.runtime.real.tls.BrokerCertificates;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.Signature;
+import java.security.SignatureException;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,6 +29,7 @@ import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -36,6 +40,7 @@ import org.bouncycastle.util.IPAddress;
  * A CA's certificate and key. All keys are ECDSA on P-256: cheap to sign with, and known to all.
  */
 record CertificateAuthority(X509CertificateHolder certificate, PrivateKey key) {
+  private static final String ALGORITHM = "SHA256withECDSA";
   private static final Duration CA_LIFETIME = Duration.ofDays(3650);
 
   /** A certificate is valid from this long ago, for machines whose clocks are behind. */
@@ -58,6 +63,21 @@ record CertificateAuthority(X509CertificateHolder certificate, PrivateKey key) {
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     return new CertificateAuthority(sign(builder, keys.getPrivate()), keys.getPrivate());
+  }
+
+  /** Whether the certificate verifies what the key signs. */
+  boolean keyMatches() throws GeneralSecurityException {
+    Signature signature = Signature.getInstance(ALGORITHM);
+    signature.initSign(key);
+    byte[] signed = signature.sign();
+    try {
+      signature = Signature.getInstance(ALGORITHM);
+      signature.initVerify(
+          new JcaX509CertificateConverter().getCertificate(certificate).getPublicKey());
+      return signature.verify(signed);
+    } catch (InvalidKeyException | SignatureException e) {
+      return false; // Its key is of another kind, or on another curve.
+    }
   }
 
   /** A broker presents the one certificate both when it accepts a connection and when it dials. */
@@ -108,7 +128,7 @@ record CertificateAuthority(X509CertificateHolder certificate, PrivateKey key) {
   private static X509CertificateHolder sign(X509v3CertificateBuilder builder, PrivateKey signer)
       throws GeneralSecurityException {
     try {
-      return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer));
+      return builder.build(new JcaContentSignerBuilder(ALGORITHM).build(signer));
     } catch (OperatorCreationException e) {
       throw new GeneralSecurityException("the CA's key is not an ECDSA key", e);
     }

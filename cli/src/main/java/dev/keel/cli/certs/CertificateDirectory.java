@@ -12,6 +12,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.PrivateKey;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
@@ -60,23 +61,42 @@ public record CertificateDirectory(Path path) {
     return authority;
   }
 
-  private CertificateAuthority readCa() throws IOException {
-    return new CertificateAuthority(
-        read(ca(), X509CertificateHolder.class),
-        new JcaPEMKeyConverter().getPrivateKey(read(caKey(), PrivateKeyInfo.class)));
-  }
-
-  private static <T> T read(Path file, Class<T> type) throws IOException {
-    if (Files.exists(file)) {
-      try (var parser = new PEMParser(Files.newBufferedReader(file))) {
-        Object first = parser.readObject();
-        if (type.isInstance(first)) {
-          return type.cast(first);
-        }
+  /** While a CA is being replaced, the file holds two. */
+  private CertificateAuthority readCa() throws IOException, GeneralSecurityException {
+    List<X509CertificateHolder> certificates = read(ca(), X509CertificateHolder.class);
+    PrivateKey key =
+        new JcaPEMKeyConverter().getPrivateKey(read(caKey(), PrivateKeyInfo.class).getFirst());
+    for (X509CertificateHolder certificate : certificates) {
+      var authority = new CertificateAuthority(certificate, key);
+      if (authority.keyMatches()) {
+        return authority;
       }
     }
     throw new CommandException(
-        "Signing needs the " + file + " that keel certs wrote: restore it, or choose a new --dir.");
+        caKey()
+            + " is not the key of any CA in "
+            + ca()
+            + ": restore the pair, or choose a new --dir.");
+  }
+
+  private static <T> List<T> read(Path file, Class<T> type) throws IOException {
+    List<T> found = new ArrayList<>();
+    if (Files.exists(file)) {
+      try (var parser = new PEMParser(Files.newBufferedReader(file))) {
+        for (Object next = parser.readObject(); next != null; next = parser.readObject()) {
+          if (type.isInstance(next)) {
+            found.add(type.cast(next));
+          }
+        }
+      }
+    }
+    if (found.isEmpty()) {
+      throw new CommandException(
+          "Signing needs the "
+              + file
+              + " that keel certs wrote: restore it, or choose a new --dir.");
+    }
+    return found;
   }
 
   private static void write(Path file, PrivateKey key) throws IOException {
