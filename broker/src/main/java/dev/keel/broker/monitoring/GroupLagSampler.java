@@ -1,5 +1,6 @@
 package dev.keel.broker.monitoring;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
@@ -135,7 +136,7 @@ public final class GroupLagSampler {
     for (Result<Lag> result : results) {
       switch (result) {
         case Result.Ok<Lag>(var lag) -> total = total.plus(lag);
-        case Result.Failed<Lag>(var failure) -> known &= !failure.isTransient();
+        case Result.Failed<Lag>(var failure) -> known &= failure.code() == ErrorCode.NO_SUCH_TOPIC;
       }
     }
     known &= !total.estimated();

@@ -490,11 +490,20 @@ public final class ClusterAdmin {
         new MeasureLag(topic.topic(), topic.id(), topic.positions()),
         Callback.of(
             done::ok,
-            failure ->
-                done.complete(
-                    failure.isTransient() || failure.isAccessDenied()
-                        ? Result.failed(failure)
-                        : Result.ok(Lag.NONE))));
+            failure -> {
+              if (failure.code() == ErrorCode.NO_SUCH_TOPIC) {
+                done.ok(Lag.NONE);
+              } else if (failure.code() == ErrorCode.INVALID_CURSOR) {
+                done.refuse(
+                    failure.code(),
+                    "The group cannot read '"
+                        + topic.topic()
+                        + "' from its committed cursor. "
+                        + failure.message());
+              } else {
+                done.fail(failure);
+              }
+            }));
   }
 
   static List<ReadRecord> unpack(OrphanedTail tail, List<Batch> batches, long from) {
