@@ -1,6 +1,7 @@
 package dev.keel.cli.records;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -22,6 +23,7 @@ import dev.keel.protocol.topic.OrphanedTail;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,21 +78,25 @@ public final class OrphanCommands {
       @Option(
               names = "--accept-duplicates",
               description =
-                  "Go on though retention may have deleted resends, which then cannot be left out.")
+                  "Go on though resends may have expired, or be in a tail that is not named.")
           boolean acceptDuplicates,
       @Parameters(paramLabel = "TAIL", arity = "1..*", description = TAILS) List<String> names) {
     long count = 0;
     long damaged = 0;
     try (InternalClient client = server.connect()) {
-      for (List<OrphanedTail> tails : byBeginning(find(client.clusterAdmin(), names))) {
+      Collection<List<OrphanedTail>> chosen = byBeginning(find(client.clusterAdmin(), names));
+      Map<OrphanedTail, Set<Long>> resent = new HashMap<>();
+      chosen.stream()
+          .map(OrphanCommands::longest)
+          .collect(groupingBy(OrphanedTail::topic, LinkedHashMap::new, toList()))
+          .values()
+          .forEach(
+              ofTopic ->
+                  resent.putAll(
+                      client.clusterAdmin().findResent(ofTopic, acceptDuplicates).join()));
+      for (List<OrphanedTail> tails : chosen) {
         OrphanedRecords orphans = recordsOf(client.clusterAdmin(), tails);
-        Set<Long> resent =
-            client
-                .clusterAdmin()
-                .findResent(
-                    Collections.max(tails, comparingLong(OrphanedTail::to)), acceptDuplicates)
-                .join();
-        orphans.leaveOut(resent);
+        orphans.leaveOut(requireNonNull(resent.get(longest(tails))));
         while (orphans.findIntact()) {
           // A record always gets the same producer and number, whoever sends it, so it is stored
           // once.
@@ -135,6 +141,10 @@ public final class OrphanCommands {
             groupingBy(
                 tail -> new Beginning(tail.segment(), tail.from()), LinkedHashMap::new, toList()))
         .values();
+  }
+
+  private static OrphanedTail longest(List<OrphanedTail> tails) {
+    return Collections.max(tails, comparingLong(OrphanedTail::to));
   }
 
   private static OrphanedRecords recordsOf(ClusterAdmin admin, List<OrphanedTail> tails) {

@@ -26,7 +26,6 @@ import dev.keel.protocol.record.RecordScanner;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
-import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.TopicId;
@@ -332,9 +331,15 @@ public final class ClusterAdmin {
 
   /** The positions of a tail's records that were resent. No named producer can resend any later. */
   public CompletableFuture<Set<Long>> findResent(OrphanedTail tail, boolean acceptDuplicates) {
-    requireNonNull(tail);
+    return findResent(List.of(tail), acceptDuplicates)
+        .thenApply(all -> requireNonNull(all.get(tail)));
+  }
+
+  /** The same for tails of one topic that are republished together. No two may begin alike. */
+  public CompletableFuture<Map<OrphanedTail, Set<Long>>> findResent(
+      List<OrphanedTail> tails, boolean acceptDuplicates) {
     return session.submit(
-        done -> new ResentRecordSearch(session, tail, acceptDuplicates, done).start());
+        done -> new RepublishPlanner(session, tails, acceptDuplicates, done).start());
   }
 
   /** Gives up an orphaned tail for good. */

@@ -5,31 +5,26 @@ import dev.keel.client.RecordId;
 import dev.keel.client.internal.session.ClientSession;
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
-import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.Batch;
-import dev.keel.protocol.segment.LastNamedBatch;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.wire.TopicRequest.FenceResends;
 import dev.keel.protocol.wire.TopicRequest.FindResent;
 import dev.keel.protocol.wire.TopicRequest.IdentifyTopic;
-import dev.keel.protocol.wire.TopicRequest.ReadOrphans;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
 
 /**
- * Finds the records of an orphaned tail that their producers sent again, and so are in the topic.
+ * Finds the records of an orphaned tail that their producers sent again, and so are in the topic,
+ * or in a later tail.
  *
  * <p>A later record whose number is within its producer's numbers in the tail is a resend, and its
  * contents say of which record. Equal records of one producer can stand for each other. An unnamed
@@ -54,11 +49,8 @@ final class ResentRecordSearch {
   private final OrphanedTail tail;
   private final boolean acceptDuplicates;
   private final Callback<Set<Long>> done;
-  private final Map<ProducerId, Long> firstSequences = new HashMap<>();
-  private final Map<ProducerId, Long> lastSequences = new HashMap<>();
-  private final Map<ProducerId, LastNamedBatch> named = new LinkedHashMap<>();
-  private final LongSummaryStatistics keyHashes = new LongSummaryStatistics();
-  private final LongSummaryStatistics timestamps = new LongSummaryStatistics();
+  private final TailSummary summary;
+  private final Map<OrphanedTail, Set<Long>> laterTails;
 
   /** By id, since the two halves of a merged range may each read the same batch. */
   private final Map<Contents, Set<RecordId>> resends = new HashMap<>();
@@ -66,40 +58,35 @@ final class ResentRecordSearch {
   /** Whether the search also reads what the topic had before the tail. */
   private boolean readsEarlierRecords;
 
-  /** {@code done} gets the positions of those records in the tail. */
+  /**
+   * @param laterTails those that are republished with this one, and the positions that they leave
+   *     out
+   * @param done gets the positions of the resent records in the tail
+   */
   ResentRecordSearch(
       ClientSession session,
-      OrphanedTail tail,
+      TailSummary summary,
+      Map<OrphanedTail, Set<Long>> laterTails,
       boolean acceptDuplicates,
       Callback<Set<Long>> done) {
-    this.acceptDuplicates = acceptDuplicates;
     this.session = session;
-    this.tail = tail;
+    this.tail = summary.tail;
+    this.summary = summary;
+    this.laterTails = laterTails;
+    this.acceptDuplicates = acceptDuplicates;
     this.done = done;
   }
 
   void start() {
-    readTail(
-        tail.from(),
-        (batch, records) -> {
-          timestamps.accept(batch.timestampMillis());
-          firstSequences.putIfAbsent(batch.sender(), batch.sequenceBounds()[0]);
-          lastSequences.put(batch.sender(), batch.lastSequence());
-          if (batch.isNamed()) {
-            named.put(batch.sender(), LastNamedBatch.of(batch));
-          }
-          records.forEach(record -> keyHashes.accept(KeyRange.hash(record.key())));
-        },
-        this::fence);
-  }
-
-  private void fence() {
-    if (named.isEmpty()) {
+    if (summary.named.isEmpty()) {
       search();
     } else {
       session.call(
           new FenceResends(
-              tail, List.copyOf(named.values()), keyHashes.getMin(), keyHashes.getMax()),
+              tail,
+              List.copyOf(summary.named.values()),
+              summary.keyHashes.getMin(),
+              summary.keyHashes.getMax()),
           done.delegateFailure(fenced -> search()));
     }
   }
@@ -118,26 +105,26 @@ final class ResentRecordSearch {
   private void searchFrom(TopicId topic, long from) {
     search(
         topic,
-        lastSequences.isEmpty()
+        summary.lastSequences.isEmpty()
             ? StepFunction.NONE
             : new StepFunction.Builder()
-                .add(keyHashes.getMin(), keyHashes.getMax() + 1, from)
+                .add(summary.keyHashes.getMin(), summary.keyHashes.getMax() + 1, from)
                 .build(),
         Long.MAX_VALUE);
   }
 
   private void search(TopicId topic, StepFunction from, long firstMillis) {
     if (from.isEmpty()) {
-      match();
+      searchTails(List.copyOf(laterTails.keySet()));
       return;
     }
-    long span = named.isEmpty() ? SPAN_MILLIS : NAMED_SPAN_MILLIS;
+    long span = summary.named.isEmpty() ? SPAN_MILLIS : NAMED_SPAN_MILLIS;
     long untilMillis = Math.min(firstMillis, Long.MAX_VALUE - span) + span;
     session.call(
         new FindResent(
             tail.topic(),
             topic,
-            lastSequences,
+            summary.lastSequences,
             from,
             untilMillis,
             readsEarlierRecords ? null : tail.segment()),
@@ -145,7 +132,7 @@ final class ResentRecordSearch {
             page -> {
               // Resends are later than the tail, so an older record shows that none has expired.
               if (page.passedExpired()
-                  && page.timestampMillis() >= timestamps.getMin()
+                  && page.timestampMillis() >= summary.timestamps.getMin()
                   && !acceptDuplicates) {
                 done.refuse(
                     ErrorCode.CURSOR_EXPIRED,
@@ -156,7 +143,7 @@ final class ResentRecordSearch {
               }
               page.batches().forEach(this::noteResends);
               boolean isLater =
-                  !readsEarlierRecords || page.timestampMillis() > timestamps.getMax();
+                  !readsEarlierRecords || page.timestampMillis() > summary.timestamps.getMax();
               search(
                   topic,
                   page.next(),
@@ -173,41 +160,65 @@ final class ResentRecordSearch {
             }));
   }
 
+  private void searchTails(List<OrphanedTail> tails) {
+    if (tails.isEmpty()) {
+      match();
+      return;
+    }
+    OrphanedTail later = tails.getFirst();
+    readsEarlierRecords = true;
+    new TailReader(
+            session,
+            later,
+            (batch, records) ->
+                noteResends(batch, records, laterTails.getOrDefault(later, Set.of())))
+        .read(later.from(), done, () -> searchTails(tails.subList(1, tails.size())));
+  }
+
   /** An unnamed producer's numbers are only bounds, so the time must agree. */
   private boolean precedesTail(Batch batch, long sequenceBound) {
     return readsEarlierRecords
-        && sequenceBound < firstSequences.getOrDefault(batch.sender(), 0L)
-        && (batch.isNamed() || batch.timestampMillis() <= timestamps.getMin());
+        && sequenceBound < summary.firstSequences.getOrDefault(batch.sender(), 0L)
+        && (batch.isNamed() || batch.timestampMillis() <= summary.timestamps.getMin());
   }
 
   private void noteResends(Batch batch) {
-    long lastInTail = lastSequences.getOrDefault(batch.sender(), 0L);
+    noteResends(batch, ClusterAdmin.unpack(tail, List.of(batch), batch.position()), Set.of());
+  }
+
+  private void noteResends(Batch batch, List<ReadRecord> records, Set<Long> leftOut) {
+    long lastInTail = summary.lastSequences.getOrDefault(batch.sender(), 0L);
     long[] bounds = batch.sequenceBounds();
-    int next = 0;
-    for (ReadRecord record : recordsOf(batch)) {
-      long bound = bounds[next++];
-      if (bound <= lastInTail && !precedesTail(batch, bound)) {
+    for (int i = 0; i < records.size(); i++) {
+      if (bounds[i] <= lastInTail
+          && !precedesTail(batch, bounds[i])
+          && !leftOut.contains(batch.position() + i)) {
         resends
-            .computeIfAbsent(Contents.of(batch, record), unused -> new HashSet<>())
-            .add(record.id());
+            .computeIfAbsent(Contents.of(batch, records.get(i)), unused -> new HashSet<>())
+            .add(records.get(i).id());
       }
     }
   }
 
   private void match() {
     Map<Contents, List<Long>> equal = new HashMap<>();
-    readTail(
+    var reader =
+        new TailReader(
+            session,
+            tail,
+            (batch, records) -> {
+              for (int i = 0; i < records.size(); i++) {
+                Contents contents = Contents.of(batch, records.get(i));
+                if (resends.containsKey(contents)) {
+                  equal
+                      .computeIfAbsent(contents, unused -> new ArrayList<>())
+                      .add(batch.position() + i);
+                }
+              }
+            });
+    reader.read(
         resends.isEmpty() ? tail.to() : tail.from(),
-        (batch, records) -> {
-          for (int i = 0; i < records.size(); i++) {
-            Contents contents = Contents.of(batch, records.get(i));
-            if (resends.containsKey(contents)) {
-              equal
-                  .computeIfAbsent(contents, unused -> new ArrayList<>())
-                  .add(batch.position() + i);
-            }
-          }
-        },
+        done,
         () -> {
           Set<Long> resent = new HashSet<>();
           resends.forEach(
@@ -217,25 +228,5 @@ final class ResentRecordSearch {
                       .forEach(resent::add));
           done.ok(resent);
         });
-  }
-
-  /** Passes over damage. */
-  private void readTail(long from, BiConsumer<Batch, List<ReadRecord>> each, Runnable next) {
-    if (from >= tail.to()) {
-      next.run();
-      return;
-    }
-    session.call(
-        new ReadOrphans(tail, from),
-        done.delegateFailure(
-            read -> {
-              read.batches().forEach(batch -> each.accept(batch, recordsOf(batch)));
-              readTail(
-                  read.batches().isEmpty() ? from + 1 : read.batches().getLast().end(), each, next);
-            }));
-  }
-
-  private List<ReadRecord> recordsOf(Batch batch) {
-    return ClusterAdmin.unpack(tail, List.of(batch), batch.position());
   }
 }

@@ -35,11 +35,16 @@ final class LateRollback {
 
   /** Afterwards only the witness knows of the first history, and it is down. */
   void takeBack(Runnable firstHistory) {
+    takeBack(witness, firstHistory);
+  }
+
+  /** The same with a broker that has replaced the witness. */
+  void takeBack(SimBroker knowing, Runnable firstHistory) {
     bystander.machine().kill();
     cluster.runFor(WHILE);
     Drive.Copy backup = restored.machine().drive().copy();
     firstHistory.run();
-    witness.machine().kill();
+    knowing.machine().kill();
     restored.machine().drive().restore(backup);
     restored.start();
     bystander.start();
