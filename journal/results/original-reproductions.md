@@ -42,7 +42,7 @@ Each was compared with the test that it became. Apart from the exceptions, that 
 **Tests that assert less than their patches**
 
 The eight patches of bugs 65 to 68 and 70 to 73 attacked real brokers, and asserted that they lived or served others. At this commit their replacements check each fix's mechanism, and not that outcome.
-So the eight originals were run, and all their 21 cases passed.
+So the eight originals were run, and all their 21 cases passed. They are now in the project, and [run on request](../../docs/fuzzing.md#attacks).
 
 **Tests whose steps changed**
 
