@@ -314,7 +314,11 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [312](bugs/312-survivor-missed-the-rollback.md) | A recovery from a witness that never heard of its rollback keeps the history that was taken back | **open** |
 | [313](bugs/313-upgrade-loses-topics.md) | The fix of 302 made an upgrade from an earlier build lose topics | fixed |
 | [314](bugs/314-frozen-member-keeps-keys-under-quota.md) | The fix of 296 let a frozen member under a quota keep its keys for up to 60 s | fixed |
+| [319](bugs/319-lag-of-zero-on-a-failure.md) | A group that could not read was said to have a lag of exactly 0 | fixed |
+| [320](bugs/320-resend-in-another-tail.md) | `orphans republish` stores a record twice if its resend is in another orphaned tail | **open** |
+| [321](bugs/321-certs-signs-as-the-wrong-ca.md) | `keel certs` replaced a broker's files with a certificate that no CA had signed | fixed |
 | [322](bugs/322-mixed-group-deposes-leaders.md) | The first fix of 305 stalled the control loops for a group whose members read different topics | fixed |
+| [329](bugs/329-tunnel-hides-a-frozen-broker.md) | A tunnel's relay hid a frozen broker from a gateway | fixed |
 
 ## Before the numbered list
 

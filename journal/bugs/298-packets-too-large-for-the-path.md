@@ -12,4 +12,13 @@ The padding still finds a hole below that size. [Bug 299](299-black-holes-withou
 
 **Test:** `TcpSegmentLimitTest`.
 
-**Cost:** a fifth more packets than plain Ethernet needs, and seven times as many as jumbo frames do. Framing and headers take 7% of the wire, and not 6% or 1%. The effect on throughput over a real network was not measured.
+**Cost:** a fifth more packets than plain Ethernet needs, and seven times as many as jumbo frames do. Framing and headers take 7% of the wire, and not 6% or 1%. No real network was measured. Between network namespaces on a busy machine, three runs of each build in turn acknowledged these MB/s:
+
+| MTU | Segmentation offload | Before | After |
+|---|---|---|---|
+| 1,500 | on | 109, 162, 75 | 133, 90, 134 |
+| 9,000 | on | 123, 170, 83 | 153, 75, 198 |
+| 1,500 | off | 32, 33, 29 | 26, 35, 31 |
+| 9,000 | off | 92, 147, 111 | 29, 26, 31 |
+
+So with jumbo frames and no offload, throughput falls to about a quarter. The other rows are within the noise.

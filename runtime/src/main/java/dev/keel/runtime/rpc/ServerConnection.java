@@ -131,6 +131,7 @@ public final class ServerConnection implements Connection.Handler {
       return;
     }
     if (tunnel != null) {
+      quietSinceNanos = OptionalLong.empty(); // From here on only the far end may show life.
       tunnel.send(bytes);
       connections.buffered(bytes.length());
       return;

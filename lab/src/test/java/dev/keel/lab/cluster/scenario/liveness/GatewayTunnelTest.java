@@ -99,6 +99,20 @@ class GatewayTunnelTest {
     assertThat(link.relays).hasSize(1);
   }
 
+  @Test
+  void butFramesThatReachTheRelayAreNoSignOfTheFarBrokersLife() {
+    var link = new Link(7);
+    SimCluster cluster = link.cluster;
+    link.suffer(Fault.CUT);
+    link.sendFor(Duration.ofSeconds(3));
+    cluster.world().setSpeed(link.gateway.machine(), link.relays.getLast().machine(), 2_000_000);
+    link.recordBytes = 100_000;
+
+    cluster.pause(link.writer, Duration.ofSeconds(9));
+
+    assertThat(link.sendFor(Duration.ofSeconds(6))).isLessThan(Duration.ofSeconds(2));
+  }
+
   private static final class Link {
     final SimCluster cluster;
     final SimBroker writer;
@@ -111,6 +125,7 @@ class GatewayTunnelTest {
     final List<SimBroker> relays = new ArrayList<>();
 
     int framesToWriter;
+    int recordBytes = 2000;
 
     Link(int brokers) {
       cluster = new SimCluster(1, brokers, StorageSettings.DEFAULT);
@@ -150,7 +165,7 @@ class GatewayTunnelTest {
       List<CompletableFuture<Duration>> waits = new ArrayList<>();
       for (long i = 0; i < period.toMillis() / 100; i++) {
         Duration began = cluster.world().now();
-        sent.add(sent.size() + Incompressible.text(2000));
+        sent.add(sent.size() + Incompressible.text(recordBytes));
         waits.add(
             producer
                 .send(TOPIC, "a", sent.getLast())
