@@ -39,10 +39,13 @@ public record DataContext(
     }
   }
 
-  /** Lets a vnode's recovery tell a lone copy's records from a failed writer's tail. */
+  /**
+   * Lets a vnode's recovery tell a lone copy's records from a failed writer's tail. It removes a
+   * mark on records that the seal includes.
+   */
   void noteSealedEnd(SegmentId segment, long end) {
     SegmentDescriptor stored = SegmentDescriptor.decode(store.descriptor(segment));
-    if (stored != null && stored.sealedEnd() != end) {
+    if (stored != null && !stored.sealedAt(end).equals(stored)) {
       store.describe(segment, stored.sealedAt(end).encode());
     }
   }

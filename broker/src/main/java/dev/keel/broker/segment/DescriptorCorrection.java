@@ -33,8 +33,8 @@ final class DescriptorCorrection {
         (id, before) -> {
           TailMark mark = answer.tails().get(id);
           CurrentSettings current = answer.owned().get(id.topic());
-          if (mark != null && (mark.neverOpened() || store.end(id) > mark.from())) {
-            correct(id, stored -> stored.tail() == null ? stored.withTail(mark) : stored);
+          if (mark != null) {
+            correct(id, stored -> marked(stored, mark));
           }
           if (current != null
               && (mark == null || !mark.neverOpened())
@@ -47,6 +47,16 @@ final class DescriptorCorrection {
                         : stored);
           }
         });
+  }
+
+  /** A revival may have moved the segment's end back since the last mark, and a recovery on. */
+  private SegmentDescriptor marked(SegmentDescriptor stored, TailMark mark) {
+    TailMark old = stored.tail();
+    if (old != null && (old.neverOpened() || mark.neverOpened())) {
+      return stored;
+    }
+    boolean hasTail = mark.neverOpened() || store.end(stored.segment().id()) > mark.from();
+    return stored.withTail(hasTail ? mark : null);
   }
 
   private void correct(SegmentId id, UnaryOperator<SegmentDescriptor> change) {

@@ -85,7 +85,7 @@ public record SegmentDescriptor(
         tail != null && end > tail.from() ? null : tail);
   }
 
-  public SegmentDescriptor withTail(TailMark mark) {
+  public SegmentDescriptor withTail(@Nullable TailMark mark) {
     return new SegmentDescriptor(
         topic,
         settings,

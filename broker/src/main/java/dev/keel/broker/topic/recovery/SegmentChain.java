@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * descriptor holds only what was committed, so it prevails. A segment ends:
  *
  * <ul>
- *   <li>where a later one says that it does. If no copy reaches so far, the rest is a gap;
+ *   <li>where a later one says that it does. If no copy reaches so far, the rest is a gap. So is
+ *       what an audit has marked on every copy that has it, if the survivor lacks its seal;
  *   <li>at its start, if a later one passes over it ({@link Lineage});
  *   <li>no further than an audit has marked, if the survivor lacks its seal;
  *   <li>as far as it cannot be a failed writer's tail, if its successor has no copy left. A tail's
@@ -210,7 +211,8 @@ final class SegmentChain {
     Segment segment = found.segment();
     long marked = sealed == null ? found.tailFrom() : Long.MAX_VALUE;
     long agreed = word != null ? word.end() : Math.min(marked, endOfUnnamed(found, sealed));
-    long end = Math.min(agreed, found.endOn(1));
+    // A successor's word includes any gap, whose records may have been republished since.
+    long end = Math.min(agreed, sealed == null ? found.unmarkedEnd() : found.endOn(1));
     List<Finding> result = new ArrayList<>();
     last.remove(segment.id().number());
     if (sealed != null && agreed == sealed.end()) {
@@ -275,9 +277,11 @@ final class SegmentChain {
                 disk ->
                     !sealed.replicas().contains(disk) && (whole.isEmpty() || whole.contains(disk)))
             .toList();
+    List<DiskId> marked = found == null ? List.of() : found.markedBefore(sealed.end());
     List<DiskId> lacking =
         sealed.replicas().stream()
-            .filter(disk -> copies.wasAsked(disk) && !whole.contains(disk))
+            .filter(
+                disk -> copies.wasAsked(disk) && (!whole.contains(disk) || marked.contains(disk)))
             .toList();
     List<Finding> result = new ArrayList<>();
     if (!unlisted.isEmpty() || !lacking.isEmpty()) {

@@ -23,7 +23,7 @@ final class SegmentCopies {
       Comparator.comparingLong((SegmentCopies each) -> each.descriptor.openedIn().value())
           .thenComparingLong(SegmentCopies::number);
 
-  private record Copy(DiskId holder, CopySummary intact, long held) {}
+  private record Copy(DiskId holder, CopySummary intact, long held, long tailFrom) {}
 
   /** The longest first. */
   private final List<Copy> copies = new ArrayList<>(3);
@@ -44,9 +44,8 @@ final class SegmentCopies {
     }
     sealedEnd = Math.max(sealedEnd, copy.descriptor().sealedEnd());
     TailMark tail = copy.descriptor().tail();
-    if (tail != null) {
-      tailFrom = Math.min(tailFrom, Math.max(segment().start(), tail.from()));
-    }
+    long marked = tail == null ? Long.MAX_VALUE : Math.max(segment().start(), tail.from());
+    tailFrom = Math.min(tailFrom, marked);
     if (copy.unfenced()) {
       unfenced = Stream.concat(unfenced.stream(), Stream.of(holder)).toList();
     }
@@ -54,7 +53,7 @@ final class SegmentCopies {
       lastFollowers = copy.lastFollowers();
     }
     if (copy.held() > 0) {
-      copies.add(new Copy(holder, copy.intact(), copy.held()));
+      copies.add(new Copy(holder, copy.intact(), copy.held(), marked));
       copies.sort(
           Comparator.comparingLong((Copy each) -> -each.intact().end())
               .thenComparingLong(each -> each.holder().value()));
@@ -106,6 +105,18 @@ final class SegmentCopies {
     return tailFrom;
   }
 
+  /** How far some copy is intact, short of what an audit has marked on that copy. */
+  long unmarkedEnd() {
+    return copies.stream()
+        .map(copy -> Math.min(copy.intact().end(), copy.tailFrom()))
+        .reduce(segment().start(), Math::max);
+  }
+
+  /** A seal at {@code end} must complete these copies again, which removes their marks. */
+  List<DiskId> markedBefore(long end) {
+    return holders(copy -> copy.tailFrom() < end);
+  }
+
   long lastTimestampMillis() {
     return copies.isEmpty() ? 0 : copies.getFirst().intact().lastTimestampMillis();
   }
@@ -133,6 +144,7 @@ final class SegmentCopies {
     // A copy forgets its producers once it is marked complete.
     List<DiskId> complete =
         holders(copy -> copy.intact().end() >= end && copy.intact().lastSequences().isEmpty());
+    List<DiskId> marked = markedBefore(end);
     CopySummary nearest =
         copies.stream()
             .map(Copy::intact)
@@ -148,7 +160,9 @@ final class SegmentCopies {
             nearest.end() == end ? nearest.bytes() : 0,
             nearest.lastTimestampMillis(),
             replicas),
-        replicas.stream().filter(disk -> !complete.contains(disk)).toList(),
+        replicas.stream()
+            .filter(disk -> !complete.contains(disk) || marked.contains(disk))
+            .toList(),
         nearest.end() == end ? nearest.lastSequences() : Map.of(),
         Map.of());
   }

@@ -167,11 +167,14 @@ public final class NeededCopies {
       owned.put(
           topic.id(), new CurrentSettings(topic.settings(), topic.settingsVersion(), topic.term()));
     }
+    SealedSegment sealed = topics.sealed(id);
     if (topic == null ? tail != null : !topic.hasEverOpened(id)) {
       marks.put(id, new TailMark(0, true));
     } else if (tail != null) {
-      SealedSegment sealed = topics.sealed(id);
       marks.put(id, new TailMark(sealed == null ? tail.from() : sealed.end(), false));
+    } else if (sealed != null && id.number() < topics.counterFloor()) {
+      // A recovery that did not hear from the holder may have included what it has marked.
+      marks.put(id, new TailMark(sealed.end(), false));
     }
   }
 

@@ -172,11 +172,27 @@ public final class OrphanAudit {
           if (harmless.isEmpty() && orphaned.isEmpty()) {
             done.ok(Done.DONE);
           } else {
-            context
-                .leadership()
-                .propose(new TopicCommand.JudgeTails(holder, harmless, orphaned), done);
+            haveMarked(
+                holder,
+                tails.stream().filter(exists).filter(PossibleTail::isRevived).toList(),
+                () ->
+                    context
+                        .leadership()
+                        .propose(new TopicCommand.JudgeTails(holder, harmless, orphaned), done));
           }
         });
+  }
+
+  /**
+   * A successor's descriptor includes the records of a gap, so only the mark of its holder's audit
+   * keeps a recovery from putting back a tail that has been republished. A failure hides no tail.
+   */
+  private void haveMarked(DiskId holder, List<PossibleTail> tails, Runnable then) {
+    Gather.<PossibleTail, Done>each(
+        tails,
+        (tail, marked) ->
+            context.replicas().call(holder, new DataRequest.AuditCopy(tail.segment()), marked),
+        results -> then.run());
   }
 
   private void examine(DiskId holder, BootHistory witness, Callback<Witness> done) {

@@ -29,6 +29,7 @@ import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.SegmentDescriptor;
+import dev.keel.protocol.topic.TailMark;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.DataRequest.FenceTopic;
@@ -116,6 +117,45 @@ class SegmentChainTest {
     assertRebuiltAs(tuple(1L, 4L), tuple(2L, 11L));
     assertThat(topic().locations(StepFunction.flat(3))).isInstanceOf(Result.Ok.class);
     assertThat(topic().locations(StepFunction.flat(4))).isInstanceOf(Result.Failed.class);
+  }
+
+  @Test
+  void soIsWhatEveryCopyHasAsATail() {
+    found(1, 0, null, 4);
+    foundMarked(DISKS.get(1), 4);
+    foundMarked(DISKS.get(2), 4);
+    found(2, 10, before(1, 0, 10), 11, 11);
+
+    assertRebuiltAs(tuple(1L, 4L), tuple(2L, 11L));
+    assertThat(topic().locations(StepFunction.flat(4))).isInstanceOf(Result.Failed.class);
+    assertThat(topics.tails().all()).extracting(PossibleTail::from).containsExactly(4L, 4L);
+  }
+
+  @ParameterizedTest(name = "the survivor has the seal: {0}")
+  @ValueSource(booleans = {false, true})
+  void aMarkOnRecordsThatTheTopicKeepsIsToBeRemoved(boolean known) {
+    if (known) {
+      sealAt(10);
+      DISKS.forEach(this::finishTasksOf);
+    }
+    found(1, 0, null, 10, 10);
+    foundMarked(DISKS.get(2), 0);
+    found(2, 10, before(1, 0, 10), 11, 11);
+
+    assertRebuiltAs(tuple(1L, 10L), tuple(2L, 11L));
+    assertThat(DISKS)
+        .filteredOn(disk -> topics.replicaTasks().isCompleting(disk, new SegmentId(ID, 1)))
+        .containsExactly(DISKS.get(2));
+  }
+
+  @Test
+  @ExpectedToFail(bug = 328, with = "[segments]")
+  void aTailStaysOneThoughAnotherHolderReturnsTooLateForAnAudit() {
+    found(1, 0, null, 10);
+    foundMarked(DISKS.get(1), 0);
+    found(2, 10, before(1, 0, 10), 11, 11);
+
+    assertRebuiltAs(tuple(2L, 11L));
   }
 
   @ParameterizedTest(name = "at {0}")
@@ -307,6 +347,23 @@ class SegmentChainTest {
       var copy = new FenceTopic.Copy(descriptor, summary(ends[i]), ends[i], false, List.of());
       copies.add(DISKS.get(i), new FenceTopic.Copies(List.of(copy), List.of(), 0, null));
     }
+  }
+
+  /** A copy of the first segment, with ten records. */
+  private void foundMarked(DiskId holder, long from) {
+    var segment = new Segment(new SegmentId(ID, 1), KeyRange.ALL, 0, PLACEMENT);
+    var descriptor =
+        new SegmentDescriptor(NAME, TopicSettings.DEFAULT, 0, 1, segment, List.of(), false)
+            .withTail(new TailMark(from, false));
+    var copy = new FenceTopic.Copy(descriptor, summary(10), 10, false, List.of());
+    copies.add(holder, new FenceTopic.Copies(List.of(copy), List.of(), 0, null));
+  }
+
+  private void finishTasksOf(DiskId disk) {
+    topics
+        .replicaTasks()
+        .tasksOf(disk)
+        .forEach(task -> apply(new TopicCommand.FinishReplicaTask(disk, task)));
   }
 
   private static Predecessor before(long number, long start, long end) {
