@@ -7,6 +7,7 @@
 **Cause:** a recovery took any one broker's word that a topic had been deleted. By reading, a second recovery did the same to a topic whose deletion the first had undone, with no rollback.
 
 **Fix:** what a broker keeps of a deleted topic has the term of the deletion (`DeleteCopy.ofTopic`). A recovery ignores it if the topic has a segment of a later term, or the survivor has the topic and a command of a later term.
+A deletion that has the higher term is [326](326-recovery-believes-higher-taken-back-terms.md).
 
 **Test:** `WitnessReturnsForARecoveryTest.aDeletionThatWasTakenBackDeletesNothing`.
 

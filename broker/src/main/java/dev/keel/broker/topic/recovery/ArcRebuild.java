@@ -35,8 +35,8 @@ import java.util.stream.Stream;
  * <ol>
  *   <li>Ask every serving broker which topics it has copies of.
  *   <li>Have them all fence and list the copies of each topic that has had the name.
- *   <li>Drop the topics that had been deleted, rebuild the latest of the rest, and list the others
- *       as orphaned tails.
+ *   <li>Rebuild the latest that had not been deleted, drop those that certainly had, and list the
+ *       others as orphaned tails.
  * </ol>
  */
 public final class ArcRebuild {
@@ -104,7 +104,7 @@ public final class ArcRebuild {
             .orElse(null);
     List<RecoveryStep> steps = new ArrayList<>();
     for (TopicCopies copies : namesakes) {
-      if (wasDeleted(copies)) {
+      if (mayBeDropped(copies)) {
         steps.add(new RecoveryStep.Drop(copies.topic(), copies.holders()));
       } else if (!copies.equals(latest)) {
         knownOf(copies).ifPresent(known -> steps.add(new RecoveryStep.Displace(known.id())));
@@ -160,13 +160,25 @@ public final class ArcRebuild {
     return steps;
   }
 
-  /** A deletion's last entry follows a committed first, so the survivor's word of one holds too. */
   private boolean wasDeleted(TopicCopies copies) {
+    return copies.wasTopicDeleted() || isBeingDeleted(copies);
+  }
+
+  /**
+   * A broker's word of a deletion may be of a history that a rollback took back, and terms cannot
+   * always tell. So that word alone destroys no record.
+   */
+  private boolean mayBeDropped(TopicCopies copies) {
+    return isBeingDeleted(copies)
+        || (copies.wasTopicDeleted() && copies.holders().isEmpty() && knownOf(copies).isEmpty());
+  }
+
+  /** A deletion's last entry follows a committed first, so the survivor's word of one holds. */
+  private boolean isBeingDeleted(TopicCopies copies) {
     ReplicaTaskQueues tasks = context.topics().replicaTasks();
     var everything = new SegmentId(copies.topic(), Long.MAX_VALUE);
-    return copies.wasTopicDeleted()
-        || tasks.replicasWithTasks().stream()
-            .anyMatch(replica -> tasks.hasPendingTask(replica, everything));
+    return tasks.replicasWithTasks().stream()
+        .anyMatch(replica -> tasks.hasPendingTask(replica, everything));
   }
 
   private Optional<Topic> knownOf(TopicCopies copies) {

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,6 +172,15 @@ final class SegmentChain {
     return tails(found.segment().id(), start, found.reachingBeyond(start));
   }
 
+  /** The word of its deletion may be of a history that a rollback took back. */
+  private static List<Finding> leftOfDeleted(@Nullable SegmentCopies found) {
+    if (found == null) {
+      return List.of();
+    }
+    long from = found.tailFrom() < Long.MAX_VALUE ? found.tailFrom() : found.segment().start();
+    return tails(found.segment().id(), from, found.reachingBeyond(from));
+  }
+
   private void addFindings(List<Finding> found) {
     if (!found.isEmpty()) {
       findings.add(found);
@@ -192,12 +202,13 @@ final class SegmentChain {
                 extent != null ? extent : extentOf(requireNonNull(found).segment(), 0, 0)))) {
       return List.of();
     } else if (extent == null && copies.wasDeleted(number)) {
-      return List.of();
+      return leftOfDeleted(found);
     } else if (extent != null
         && copies.wasDeleted(number)
         && !overlap(withRecords, extent.keys())) {
       follow(extent);
-      return List.of(new Finding.Expired(extent));
+      return Stream.concat(Stream.of(new Finding.Expired(extent)), leftOfDeleted(found).stream())
+          .toList();
     } else if (sealed != null && (settled || found == null)) {
       return relocate(sealed, found);
     } else if (found == null) {

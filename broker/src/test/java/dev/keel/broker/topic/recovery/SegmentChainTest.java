@@ -248,6 +248,20 @@ class SegmentChainTest {
     assertThat(topics.tails().all()).extracting(PossibleTail::from).containsExactly(1000L, 1000L);
   }
 
+  /** Nothing shows that the expiry is of another history. */
+  @Test
+  void whatIsLeftOfASegmentThatOneBrokerHasExpiredIsATail() {
+    sealAt(8);
+    found(1, 0, null, 8, 8);
+    found(2, 8, before(1, 0, 8), 11, 11);
+    copies.add(DISKS.get(2), new FenceTopic.Copies(List.of(), List.of(), 50, null));
+
+    assertRebuiltAs();
+    assertThat(topics.tails().all())
+        .extracting(PossibleTail::from)
+        .containsExactlyInAnyOrder(0L, 0L, 8L, 8L);
+  }
+
   @Test
   void aLongHistoryIsChainedAFewSegmentsAtATime() {
     found(1, 0, null, 1, 1);

@@ -83,6 +83,8 @@ class TailsAtASecondRecoveryTest {
     second.stream().filter(each -> !each.equals(marked)).forEach(SimBroker::start);
     marked.start();
     cluster.runFor(Duration.ofMinutes(1));
+    cluster.awaitAnswer(
+        cluster.admin()::freshView, view -> view.map().brokerNamed(marked.id()).isPresent());
 
     assertThat(markOn(marked)).isNull();
   }

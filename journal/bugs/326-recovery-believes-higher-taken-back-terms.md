@@ -1,0 +1,17 @@
+# 326. A recovery believes a history that was taken back, if that has the higher terms
+
+**Showed:** on real brokers. A [late rollback](109-rollback-without-a-witness.md) of a whole machine took back a history that had [skipped more terms](217-diverged-replicas.md) than the live one. Its witness returned only for a recovery, from an up-to-date survivor.
+Topics whose deletion had been taken back were deleted with every copy, and one lost its records to an expiry. Others were displaced by namesakes, or had live records turned into orphaned tails.
+
+**Found by:** a tester of the fixes of 277, 303 and 304.
+
+**Cause:** a recovery takes the later term for the live history. It deleted or forgot copies on that ground alone.
+
+**Fix, in part:** a broker's word of a deletion destroys no record. Only the survivor's own does. Otherwise the topic is removed, and what is left of it is listed as orphaned tails (`ArcRebuild.mayBeDropped`). So is what is left of a segment that a broker says has expired.
+
+**Open:** the recovery still chooses the wrong history, so the operator must create the topics again and republish. The same copies arise when the survivor is merely behind, or is [itself of the first history](312-survivor-missed-the-rollback.md); the rule that was tried there failed on that. A rule by the records' timestamps was not tried.
+By reading, an expiry of the other history can also raise a topic's floor over live segments with higher numbers, which are then not listed. Copies that only lost brokers have are kept, but not listed.
+
+**Test:** `DeletionOfAnotherHistoryTest`, whose `norDoesItRemoveTheTopic` is expected to fail, and `SegmentChainTest.whatIsLeftOfASegmentThatOneBrokerHasExpiredIsATail`.
+
+**Cost:** after an ordinary recovery, copies that a broker had yet to delete may be listed, for the operator to discard. A lost broker that returns keeps its copies of a topic whose deletion the survivor had missed.
