@@ -159,7 +159,7 @@ two [at 100 brokers](failure-detector.md), 32 s in [the three stories](the-three
 | A recovery chains a whole topic in one turn of the control loop | fixed | 199: `SegmentChainTest` |
 | A recovery holds one topic's copies in the leader's heap | no bug | About 1.2 KB for each segment, so 1 GB for a topic of 100 TB in segments of the default size. A larger one needs a larger heap on the vnode's brokers |
 | Kafka's Java producer can have over five batches unacknowledged after a change of leader | fixed | 193: `IdempotentProduceTest` |
-| KafkaJS can mislabel its connection to the leader, and then fails its sends until it is replaced | **not settled** | It no longer loses them (293). It takes a race within KafkaJS, or a change of the roster (274). Listing no seed would prevent both, and strand other producers at a failover |
+| KafkaJS can mislabel its connection to the leader, and then fails its sends until it is replaced | open | 327: `KafkaJsFailoverTest`. It no longer loses them (293), and a change of the roster alone no longer causes it (316) |
 | On a very busy machine, clients waited 2.2 to 8 s at one broker's failure | **not settled** | Some are 78 and 232. In [one traced run](results/outside-checks.md) busy threads waited five times as long for a core as they ran, and about 1 s of the worst wait stayed unexplained. At e1d4b1fd, 20 more misses of up to 21 s, and one wait of 5.9 s at a return, were not traced |
 | `ChaosIT` twice never began its faults | **not settled** | Probably the test's fault. Before them it waited until both groups had billed one whole sweep of records. But its members take 15 to 20 s over some batches, and one topic keeps 8 s. That wait now takes any billed record of this topic, which a second reader accepted, though it is looser; the checks after the faults are unchanged. A shorter wait was traced, and those two were not. No other test has such a topic |
 | `OverloadTest`'s two cases of disks that cannot keep up fail on about one other seed in ten | fixed | 207 |

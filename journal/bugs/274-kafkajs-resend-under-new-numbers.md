@@ -17,13 +17,13 @@ No broker can tell that resend from an equal record that is new. But step 3 over
 So KafkaJS has one request in flight, and its counter is always the number after its last acknowledged batch. No batch is dropped or failed for its contents.
 
 KafkaJS relabels its first connection with whatever id that address is listed under. If a former leader were listed as a seed, a send in flight would release the wrong lock, and all later ones would fail.
-So such a client is told of one seed, the listener that it would choose last, and that one never leads it.
+So such a client is told of [seeds](324-java-2-0-stranded-by-a-dead-seed.md) among the listeners that it would choose last, and those never lead it.
 
-**Test:** `KafkaJsFailoverTest.aResendAtTheNextLeaderIsStoredOnce`, and `itsSeedNeverLeadsThoughAllOthersFail`. The first replaces a test that sent step 3 whatever the metadata said.
+**Test:** `KafkaJsFailoverTest.aResendAtTheNextLeaderIsStoredOnce`, and `itsSeedsNeverLeadThoughAllOthersFail`. The first replaces a test that sent step 3 whatever the metadata said.
 
 **Cost:** for all clients of that version, with or without idempotence, which include Kafka's Java producer 2.0.
 
 - Producers with one client id share one listener, whatever their topics. An idempotent KafkaJS producer has one request in flight, where it had one for each listener, so a topic that is down holds up its others.
 - Sends that are waiting for a frozen listener hold up those for the next leader, until they time out. KafkaJS fails a send that has waited 65 s for the lock.
-- The cluster needs one more live listener than before. With fewer than three there is no seed, and KafkaJS falls back on its own list of `brokers`. `--kafka-seeds` does not apply.
-- A change of the roster can make a client's leader its seed between two refreshes, as when one listener becomes three. By KafkaJS's code, a busy idempotent producer that first connected there then fails its sends until it is replaced. That was not run.
+- The cluster needs a live listener that is not a seed. With fewer than three there is no seed, and KafkaJS falls back on its own list of `brokers`. `--kafka-seeds` does not apply.
+- A change of the roster can make a client's leader its seed between two refreshes, as when one listener becomes three. That caused [316](316-kafkajs-stops-when-listeners-are-added.md).

@@ -11,9 +11,9 @@ Over kills and short pauses, with 3% of the requests' connections closed, four d
 - If a connection closes between a request for metadata and its answer, KafkaJS can label another connection with the closed one's node id. It then finds no partitions for that node, and sends a produce request with no topics.
   Keel answered that without an error, which KafkaJS took for an acknowledgment. One producer sent 406 such requests.
 
-**Fix:** since 274 KafkaJS sees one leader, so a send is one request. A produce request with no topics gets `INVALID_REQUEST`, for a partition that other clients do not look for (`KafkaRefusals.ofEmptyProduce`).
+**Fix:** since 274 KafkaJS sees one leader, so a send is one request, [except after some resets](317-kafkajs-sendbatch-stored-twice.md). A produce request with no topics gets `INVALID_REQUEST`, for a partition that other clients do not look for (`KafkaRefusals.ofEmptyProduce`).
 
 **Test:** `KafkaJsFailoverTest.aRequestWithoutItsRecordsIsNotAcknowledged`, and `allItsTopicsHaveOneLeader`.
 
 **Cost:** that of 274. A producer that has mislabelled its leader now fails its sends, until it is replaced. In the second run above, repeated with the fix, one of 33 did, and none lost a record.
-It takes two requests for metadata at once, of which the one at the seed loses its connection. Listing no seed would prevent it, but would strand each producer with one address in `brokers`, and Kafka's Java producer 2.0, at the death of its leader.
+That is the open bug [327](327-kafkajs-mislabels-its-leader.md).

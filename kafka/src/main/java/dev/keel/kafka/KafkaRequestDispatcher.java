@@ -52,6 +52,7 @@ final class KafkaRequestDispatcher {
   private final SaslSession sasl;
   private final MetadataResponder metadata;
   private final ProduceResponder produces;
+  private boolean hasProduced;
 
   KafkaRequestDispatcher(SaslSession sasl, MetadataResponder metadata, ProduceResponder produces) {
     this.sasl = sasl;
@@ -96,9 +97,12 @@ final class KafkaRequestDispatcher {
   private CompletableFuture<? extends ApiMessage> answer(
       AbstractRequest request, String clientId, KafkaExchange exchange) {
     return switch (request) {
-      case ProduceRequest produce ->
-          produces.produce(produce.data(), produce.version(), sasl.caller(), exchange);
-      case MetadataRequest topics -> metadata.describe(topics, clientId, sasl.caller(), exchange);
+      case ProduceRequest produce -> {
+        hasProduced = true;
+        yield produces.produce(produce.data(), produce.version(), sasl.caller(), exchange);
+      }
+      case MetadataRequest topics ->
+          metadata.describe(topics, clientId, hasProduced, sasl.caller(), exchange);
       case SaslHandshakeRequest handshake ->
           CompletableFuture.completedFuture(sasl.handshake(handshake, exchange));
       case SaslAuthenticateRequest credentials ->

@@ -1,5 +1,7 @@
 package dev.keel.kafka;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Broker;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -50,9 +53,6 @@ final class ListenerDirectory {
 
   /** Above the ids that are derived from addresses. */
   private static final int FIXED_LEADER_ID = 1 << 30;
-
-  /** With fewer, none can be spared from leading. */
-  private static final int MIN_LISTENERS_FOR_A_SEED = 3;
 
   private final KafkaListenerSettings settings;
   private final Supplier<Optional<ClusterView>> view;
@@ -98,22 +98,30 @@ final class ListenerDirectory {
   /**
    * One leader for all of a client's topics, whose id stays when its address changes.
    *
-   * <p>No address may be listed now under that id and later under its own: KafkaJS would relabel
-   * its connection, and never release the leader's lock. So the only seed is the listener that the
-   * client would choose last, and that one never leads it.
+   * <p>If KafkaJS is sending to an address and finds it listed under another id, it relabels the
+   * connection, and never releases the leader's lock. So the seeds come from the minority of the
+   * listeners that the client would choose last, and those never lead it.
    *
+   * @param producesHere whether it was led by this listener, which a new roster may make a seed
    * @throws java.util.NoSuchElementException until this broker knows the roster
    */
-  Listing listingWithOneLeaderFor(String clientId) {
+  Listing listingWithOneLeaderFor(String clientId, boolean producesHere) {
     Comparator<Node> affinity = byAffinityTo(clientId + "/");
-    List<Node> all = nodesOf(view.get().orElseThrow().map().roster().stream()).toList();
-    List<Node> seeds =
-        all.size() < MIN_LISTENERS_FOR_A_SEED ? List.of() : List.of(Collections.min(all, affinity));
+    List<Node> all =
+        nodesOf(view.get().orElseThrow().map().roster().stream()).sorted(affinity).toList();
+    List<Node> neverLeading = all.subList(0, (all.size() - 1) / 2);
     Node chosen =
         candidates().nodes().stream()
-            .filter(node -> !seeds.contains(node))
             .max(affinity)
-            .orElseGet(() -> Collections.max(all, affinity));
+            .filter(node -> !neverLeading.contains(node))
+            .orElseGet(all::getLast);
+    Set<Node> up = nodes(BrokerLiveness::up).collect(toSet());
+    List<Node> seeds =
+        neverLeading.stream()
+            .filter(node -> !(producesHere && node.equals(self())))
+            .sorted(Comparator.comparing(node -> !up.contains(node)))
+            .limit(DEFAULT_SEEDS)
+            .toList();
     return new Listing(topic -> new Node(FIXED_LEADER_ID, chosen.address()), seeds);
   }
 

@@ -45,8 +45,13 @@ final class MetadataResponder {
     this.admin = admin;
   }
 
+  /** {@code producesHere} says whether the request's connection has carried records. */
   CompletableFuture<MetadataResponseData> describe(
-      MetadataRequest request, String clientId, Principal caller, KafkaExchange exchange) {
+      MetadataRequest request,
+      String clientId,
+      boolean producesHere,
+      Principal caller,
+      KafkaExchange exchange) {
     if (request.isAllTopics()) {
       return listings
           .acquire(exchange)
@@ -54,7 +59,7 @@ final class MetadataResponder {
           .thenApply(
               names ->
                   response(
-                      listingFor(request, clientId),
+                      listingFor(request, clientId, producesHere),
                       names.stream()
                           .filter(name -> caller.may(Permission.topic(Right.DESCRIBE, name)))
                           .map(MetadataResponder::existing)
@@ -66,7 +71,7 @@ final class MetadataResponder {
         .thenApply(
             done ->
                 response(
-                    listingFor(request, clientId),
+                    listingFor(request, clientId, producesHere),
                     topics.stream().map(CompletableFuture::join).toList()));
   }
 
@@ -113,9 +118,9 @@ final class MetadataResponder {
     return new MetadataResponseTopic().setName(topic);
   }
 
-  private Listing listingFor(MetadataRequest request, String clientId) {
+  private Listing listingFor(MetadataRequest request, String clientId, boolean producesHere) {
     return request.version() == KAFKAJS_VERSION
-        ? listeners.listingWithOneLeaderFor(clientId)
+        ? listeners.listingWithOneLeaderFor(clientId, producesHere)
         : listeners.listingFor(clientId);
   }
 

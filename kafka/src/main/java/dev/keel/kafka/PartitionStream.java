@@ -10,6 +10,7 @@ import dev.keel.client.internal.produce.NameTerms;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.segment.RecentBatches;
 import dev.keel.protocol.segment.SequenceRules;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -104,7 +105,8 @@ final class PartitionStream {
    *
    * @param gapIsFinal whether the producer is done with all the numbers before this batch
    */
-  Progress store(DecodedBatch batch, boolean gapIsFinal, CompletableFuture<?> turn) {
+  Progress store(
+      DecodedBatch batch, boolean gapIsFinal, CompletableFuture<?> turn, JointBatches joint) {
     boolean followsLast = batch.firstNumber() == nextArrival;
     nextArrival = batch.lastNumber() + 1;
     if (writers.isFailing(batch)) {
@@ -120,10 +122,12 @@ final class PartitionStream {
       // up to 10 s to reconnect.
       return Progress.refused(turn, EARLIER_FAILED);
     }
-    Run current = runFor(batch, gapIsFinal);
+    Run current = runFor(batch, gapIsFinal, joint);
     CompletableFuture<?> earlier = current.stored;
+    CompletableFuture<?> cleared = joint.add(batch, () -> isContested(current, batch));
     // Asking at once as well lets the waits for several failing partitions overlap.
-    CompletableFuture<?> noted = note(current, batch, writers.require(batch));
+    CompletableFuture<?> noted =
+        note(current, batch, CompletableFuture.allOf(writers.require(batch), cleared));
     CompletableFuture<Sent> begun =
         CompletableFuture.allOf(turn, noted)
             .thenComposeAsync(ready -> awaitIfOverdue(current, earlier), context.thread())
@@ -149,7 +153,7 @@ final class PartitionStream {
     }
   }
 
-  private Run runFor(DecodedBatch batch, boolean gapIsFinal) {
+  private Run runFor(DecodedBatch batch, boolean gapIsFinal, JointBatches joint) {
     if ((long) batch.baseSequence() + batch.records().size() > Integer.MAX_VALUE) {
       // Kafka's numbers would wrap to 0, and pass for duplicates. This error starts a new epoch.
       throw new UnknownProducerIdException(
@@ -170,6 +174,7 @@ final class PartitionStream {
       current = new Run(context.client().producer(options, notes.producerTerms()), notes, first);
       run = current;
     } else if (current == null || first != current.nextSequence) {
+      joint.addRefused(batch);
       // The batches between may have gone through another listener. The producer must reconnect,
       // and librdkafka would take OUT_OF_ORDER_SEQUENCE_NUMBER for fatal.
       throw new NotLeaderOrFollowerException(
@@ -185,15 +190,24 @@ final class PartitionStream {
       current.admitted = writable.thenCompose(ready -> admit(current.notes, batch));
     }
     return CompletableFuture.allOf(current.admitted, writable)
-        .thenCompose(
-            ready ->
-                current.notes.note(
-                    batch.firstNumber(),
-                    batch.lastNumber(),
-                    batch.fingerprints().getLast(),
-                    batch.contents(),
-                    listener,
-                    batch.hashes()));
+        .thenCompose(ready -> current.notes.note(noteOf(batch)));
+  }
+
+  /** Only a run's first batch asks: the others follow one that has had its numbers. */
+  private CompletableFuture<Boolean> isContested(Run current, DecodedBatch batch) {
+    return current.admitted == null
+        ? current.notes.isContested(noteOf(batch))
+        : completedFuture(false);
+  }
+
+  private RecentBatches.Noted noteOf(DecodedBatch batch) {
+    return BatchNotes.noteOf(
+        batch.firstNumber(),
+        batch.lastNumber(),
+        batch.fingerprints().getLast(),
+        batch.contents(),
+        listener,
+        batch.hashes());
   }
 
   private static CompletableFuture<Void> admit(BatchNotes notes, DecodedBatch first) {

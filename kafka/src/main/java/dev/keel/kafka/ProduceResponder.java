@@ -92,6 +92,7 @@ final class ProduceResponder {
     BatchDecoder decoder = new BatchDecoder(maxRecordBytes);
     List<CompletableFuture<?>> batches = new ArrayList<>();
     List<TopicProduceResponse> topics = new ArrayList<>();
+    var joint = new JointBatches(request, version);
     boolean fromOldSarama = false;
     for (TopicProduceData topic : request.topicData()) {
       TopicProduceResponse topicResponse = new TopicProduceResponse().setName(topic.name());
@@ -112,7 +113,7 @@ final class ProduceResponder {
             throw new NotEnoughReplicasException(MemoryBudget.EXHAUSTED.message());
           }
           caller.produceQuota().charge(batch.uncompressedBytes(), System.nanoTime());
-          batches.add(store(topic.name(), batch, fromOldSarama, caller, result, exchange));
+          batches.add(store(topic.name(), batch, fromOldSarama, joint, caller, result, exchange));
         } catch (ApiException refusal) {
           result
               .setErrorCode(Errors.forException(refusal).code())
@@ -121,6 +122,7 @@ final class ProduceResponder {
         }
       }
     }
+    joint.seal();
     TopicAliases.fill(
         response.responses(), topics, TopicProduceResponse::name, TopicProduceResponse::setName);
     CompletableFuture<?> answered =
@@ -171,13 +173,18 @@ final class ProduceResponder {
       String topic,
       DecodedBatch batch,
       boolean gapIsFinal,
+      JointBatches joint,
       Principal caller,
       PartitionProduceResponse result,
       KafkaExchange exchange) {
     CompletableFuture<?> stored =
         batch.isIdempotent()
             ? storeOnce(
-                new StreamId(batch.producerId(), topic, result.index()), batch, gapIsFinal, caller)
+                new StreamId(batch.producerId(), topic, result.index()),
+                batch,
+                gapIsFinal,
+                joint,
+                caller)
             : batch.sendWith(unnumberedProducerOf(topic), topic);
     return stored.exceptionally(
         thrown -> {
@@ -196,7 +203,7 @@ final class ProduceResponder {
   }
 
   private CompletableFuture<Done> storeOnce(
-      StreamId id, DecodedBatch batch, boolean gapIsFinal, Principal caller) {
+      StreamId id, DecodedBatch batch, boolean gapIsFinal, JointBatches joint, Principal caller) {
     if (!streams.containsKey(id)) {
       reserveStream();
     }
@@ -211,7 +218,7 @@ final class ProduceResponder {
                         id.topic(),
                         id.producerName(),
                         caller.owner()))
-            .store(batch, gapIsFinal, lastBegun);
+            .store(batch, gapIsFinal, lastBegun, joint);
     lastBegun = progress.begun();
     return progress.acknowledged();
   }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.KafkaEndpoint;
 import dev.keel.runtime.access.Authenticator;
+import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +24,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.ProduceResponse;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,11 +43,7 @@ class KafkaJsFailoverTest extends IdempotentProducerScenario {
   @BeforeEach
   void startListeners() {
     cluster.createTopic(TOPIC);
-    for (SimBroker broker : cluster.brokers()) {
-      broker.announceKafka(settingsOf(broker).endpoint());
-      broker.restart();
-      cluster.runFor(Duration.ofSeconds(10));
-    }
+    cluster.brokers().forEach(broker -> restart(broker, settingsOf(broker).endpoint()));
   }
 
   /** The first answer is lost, and another sender takes number 0 for a request that is not read. */
@@ -74,8 +73,9 @@ class KafkaJsFailoverTest extends IdempotentProducerScenario {
     Node old = leaderNamedBy(cluster.brokers().getFirst());
     var lost = storeWithoutAnswer(old, "a b c d e f g h i j".split(" "));
     Node next = freeze(old);
+    Map<String, CompletableFuture<Errors>> sends = new HashMap<>();
     for (int i = 0; i < sentMeanwhile; i++) {
-      var unused = attempt(next, "k" + i);
+      sends.put("k" + i, attempt(next, "k" + i));
     }
     cluster.runFor(Duration.ofSeconds(5));
     lost.complete(Errors.REQUEST_TIMED_OUT);
@@ -83,16 +83,22 @@ class KafkaJsFailoverTest extends IdempotentProducerScenario {
     List<Errors> answers = new ArrayList<>();
     while (answers.size() < 24 && !answers.contains(Errors.NONE)) {
       cluster.runFor(Duration.ofSeconds(5));
-      answers.add(cluster.await(attempt(next, "later" + answers.size())));
+      String key = "later" + answers.size();
+      answers.add(cluster.await(sends.computeIfAbsent(key, unused -> attempt(next, key))));
     }
 
-    assertThat(stored()).doesNotHaveDuplicates();
+    List<String> acknowledged =
+        sends.entrySet().stream()
+            .filter(send -> cluster.await(send.getValue()) == Errors.NONE)
+            .map(Map.Entry::getKey)
+            .toList();
+    assertThat(stored()).doesNotHaveDuplicates().containsAll(acknowledged);
     assertThat(answers).as("the later sends").contains(Errors.NONE);
   }
 
   /** KafkaJS would relabel its connection to a former leader, and never release the lock. */
   @Test
-  void itsSeedNeverLeadsThoughAllOthersFail() {
+  void itsSeedsNeverLeadThoughAllOthersFail() {
     Set<Node> listed = new HashSet<>();
     for (SimBroker survivor : cluster.brokers()) {
       cluster.othersThan(survivor).forEach(other -> other.machine().pause());
@@ -104,8 +110,37 @@ class KafkaJsFailoverTest extends IdempotentProducerScenario {
       cluster.runFor(Duration.ofSeconds(10));
     }
 
-    assertThat(listed.stream().map(Node::id).distinct()).as("the leader and the seed").hasSize(2);
+    assertThat(listed.stream().map(Node::id).distinct()).as("the leader and two seeds").hasSize(3);
     assertThat(listed.stream().map(Node::host)).doesNotHaveDuplicates();
+  }
+
+  /** Java's producer 2.0 is shown the same, and never goes back to {@code bootstrap.servers}. */
+  @Test
+  void noMinorityOfTheListenersIsAllThatItKnows() {
+    var listed = askAt(cluster.brokers().getFirst(), List.of(TOPIC)).brokers();
+
+    assertThat(listed.stream().map(Node::host).distinct())
+        .hasSizeGreaterThan(cluster.brokers().size() / 2);
+  }
+
+  @Test
+  void theListenerThatItSendsToIsNotItsSeedAfterOthersAreAdded() {
+    SimBroker first = addListenersUntilTheLeaderIsASeed();
+
+    assertThat(seedsIn(askAt(first, List.of(TOPIC), true)))
+        .isNotEmpty()
+        .doesNotContain(first.address().host());
+  }
+
+  /** Sends that wait for the lock still go to the former leader. */
+  @Test
+  @ExpectedToFail(bug = 327, with = "the seeds")
+  void norIfItsConnectionWasResetMeanwhile() {
+    SimBroker first = addListenersUntilTheLeaderIsASeed();
+
+    assertThat(seedsIn(askAt(first, List.of(TOPIC), false)))
+        .as("the seeds")
+        .doesNotContain(first.address().host());
   }
 
   /** The retry of a send to several leaders can leave a topic out. */
@@ -168,13 +203,38 @@ class KafkaJsFailoverTest extends IdempotentProducerScenario {
     return heard;
   }
 
+  /** Returns the listener that was the only one. */
+  private SimBroker addListenersUntilTheLeaderIsASeed() {
+    SimBroker first = brokerAt(seedsIn(askAt(cluster.brokers().getFirst(), List.of())).getFirst());
+    cluster.othersThan(first).forEach(other -> restart(other, null));
+    assertThat(leaderNamedBy(first).host()).isEqualTo(first.address().host());
+    cluster.othersThan(first).forEach(other -> restart(other, settingsOf(other).endpoint()));
+    return first;
+  }
+
+  private void restart(SimBroker broker, @Nullable KafkaEndpoint listener) {
+    broker.announceKafka(listener);
+    broker.restart();
+    cluster.runFor(Duration.ofSeconds(10));
+  }
+
+  private static List<String> seedsIn(MetadataResponse answer) {
+    return answer.brokers().stream()
+        .filter(node -> !node.equals(answer.controller()))
+        .map(Node::host)
+        .toList();
+  }
+
+  private SimBroker brokerAt(String host) {
+    return cluster.brokers().stream()
+        .filter(broker -> broker.address().host().equals(host))
+        .findAny()
+        .orElseThrow();
+  }
+
   /** Returns the next leader. */
   private Node freeze(Node leader) {
-    SimBroker frozen =
-        cluster.brokers().stream()
-            .filter(broker -> broker.address().host().equals(leader.host()))
-            .findAny()
-            .orElseThrow();
+    SimBroker frozen = brokerAt(leader.host());
     frozen.machine().pause();
     cluster.runFor(Duration.ofSeconds(25));
     Node next = leaderNamedBy(cluster.othersThan(frozen).getFirst());
@@ -195,6 +255,10 @@ class KafkaJsFailoverTest extends IdempotentProducerScenario {
   }
 
   private MetadataResponse askAt(SimBroker listener, List<String> topics) {
+    return askAt(listener, topics, false);
+  }
+
+  private MetadataResponse askAt(SimBroker listener, List<String> topics, boolean producesHere) {
     var directory =
         new ListenerDirectory(
             settingsOf(listener), listener.node()::view, listener.node()::seemsCutOff);
@@ -204,6 +268,7 @@ class KafkaJsFailoverTest extends IdempotentProducerScenario {
                 .describe(
                     new MetadataRequest.Builder(topics, false).build(METADATA_VERSION),
                     "feed",
+                    producesHere,
                     Authenticator.disabled().authenticate(null, "test"),
                     new KafkaExchange(new MemoryBudget(1 << 20)))),
         METADATA_VERSION);

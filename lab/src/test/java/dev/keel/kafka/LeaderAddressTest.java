@@ -94,6 +94,7 @@ class LeaderAddressTest {
                 .describe(
                     new MetadataRequest.Builder(List.of(TOPIC), false).build((short) 9),
                     "feed",
+                    false,
                     Authenticator.disabled().authenticate(null, "test"),
                     new KafkaExchange(new MemoryBudget(1 << 20))));
     for (var node : answer.brokers()) {

@@ -53,7 +53,9 @@ class ListingFloodTest {
         Stream.generate(() -> new KafkaExchange(budget)).limit(100).toList();
 
     var answers =
-        exchanges.stream().map(each -> metadata.describe(all, "feed", anyone, each)).toList();
+        exchanges.stream()
+            .map(each -> metadata.describe(all, "feed", false, anyone, each))
+            .toList();
     cluster.runFor(Duration.ofSeconds(1));
 
     assertThat(answers).filteredOn(CompletableFuture::isDone).hasSize(8);

@@ -56,13 +56,23 @@ public final class BatchNotes {
         .thenApply(recent -> recent.endsWithAnyOf(fingerprints, onWire(options.firstSequence())));
   }
 
+  /** Whether another batch has these numbers, or this one has been taken for given up. */
+  public CompletableFuture<Boolean> isContested(RecentBatches.Noted batch) {
+    return call(new NoteBatch(topic, name, null, incarnation))
+        .thenApply(
+            recent ->
+                recent.rivalOf(batch) != null || recent.abandoned().contains(batch.contents()));
+  }
+
   /** It fails if other records may have had these numbers. */
-  public CompletableFuture<?> note(
-      long first, long last, long fingerprint, long contents, int listener, RecordHashes hashes) {
-    var batch =
-        new RecentBatches.Noted(
-            onWire(first), onWire(last), fingerprint, contents, listener, hashes.packed());
+  public CompletableFuture<?> note(RecentBatches.Noted batch) {
     return call(new NoteBatch(topic, name, batch, incarnation));
+  }
+
+  public static RecentBatches.Noted noteOf(
+      long first, long last, long fingerprint, long contents, int listener, RecordHashes hashes) {
+    return new RecentBatches.Noted(
+        onWire(first), onWire(last), fingerprint, contents, listener, hashes.packed());
   }
 
   private <R> CompletableFuture<R> call(TopicRequest<R> request) {

@@ -169,7 +169,7 @@ public final class SimBroker {
   }
 
   /** From its next start, it tells the roster of a Kafka listener. */
-  public void announceKafka(KafkaEndpoint listener) {
+  public void announceKafka(@Nullable KafkaEndpoint listener) {
     reconfigure(zone(), settings.metadata(), settings.featureLevels(), listener);
   }
 
