@@ -187,6 +187,7 @@ public final class Membership {
             calls,
             addresses.seeds(),
             identity.history(),
+            !localDisk.doubts().isEmpty(),
             rollbackCheck::hasPassed,
             rollbackCheck::stopAsFenced);
     minorityDetector = new MinorityDetector(loop, members, rosterPeers, gossipMessenger);

@@ -115,8 +115,8 @@ public record ClusterMap(
    * The same, but a recovery of the root counts too, for a disk that has left and holds no replica.
    */
   public long fencedByAnyRecoverySince(DiskId disk) {
-    boolean hasLeft = hasRecordOf(disk) && !uses(disk);
-    return Math.max(fencedSince(disk), hasLeft ? Era.of(epoch).firstEpoch() : 0);
+    boolean isGone = hasLeft(disk) && !hasReplicaOn(disk);
+    return Math.max(fencedSince(disk), isGone ? Era.of(epoch).firstEpoch() : 0);
   }
 
   /** The roster without the lost. */
@@ -218,6 +218,11 @@ public record ClusterMap(
     return broker(disk).isPresent()
         || former.stream().anyMatch(left -> left.disk().equals(disk))
         || hasReplicaOn(disk);
+  }
+
+  /** Whether a disk is known to have left the roster. It may still have a replica. */
+  public boolean hasLeft(DiskId disk) {
+    return broker(disk).isEmpty() && hasRecordOf(disk);
   }
 
   private boolean recallsAllSince(long otherEpoch) {

@@ -166,9 +166,12 @@ public sealed interface ClusterRequest<R> extends Request<R> {
    * @param first whether the caller has no map. It is then given one even so, as an empty disk
    *     would be: without a roster it could never check its disk
    * @param epoch of the caller's map
+   * @param ofAStranger whether that map has no record of the peer, which a restore may have missed
+   * @param copied whether the caller shows signs of being a copy, and has yet to pass its check
    */
   @Tag(510)
-  record PullMap(DiskHistory history, boolean first, long epoch)
+  record PullMap(
+      DiskHistory history, boolean first, long epoch, boolean ofAStranger, boolean copied)
       implements ClusterRequest<ClusterMap>, BetweenBrokers {}
 
   /** Asks the root's leader to raise the feature level to at least {@code level}. */

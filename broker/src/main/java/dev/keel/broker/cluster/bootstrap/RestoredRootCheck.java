@@ -6,6 +6,7 @@ import dev.keel.broker.liveness.gossip.TimedCalls;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Era;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
@@ -21,7 +22,8 @@ import java.util.function.Consumer;
  * map from such a broker.
  *
  * <p>While it has no working cluster of its own, it asks a stranger for its root. A root that has a
- * majority, and has never had a disk of this broker's roster, is of another history.
+ * majority, and has never had a disk of this broker's roster, is of another history. So is one from
+ * before a recovery of this broker's root.
  */
 final class RestoredRootCheck {
   private static final Duration PERIOD = Duration.ofSeconds(5);
@@ -108,7 +110,7 @@ final class RestoredRootCheck {
   private boolean leavesOut(ClusterMap other, ClusterMap held) {
     return other.id().equals(held.id())
         && !other.uses(members.self().disk())
-        && other.lacksAJoinOf(held);
+        && (other.lacksAJoinOf(held) || Era.of(held.epoch()).isAfter(Era.of(other.epoch())));
   }
 
   private <R> void ask(DiskId disk, ClusterRequest<R> request, Consumer<R> then) {

@@ -89,6 +89,7 @@ public final class StartupRollbackCheck {
   private final RosterPeers rosterPeers;
   private final RollbackWitness witness;
   private final RecoveryFenceCheck fence;
+  private final MapConfirmation confirmation;
   private final TimedCalls calls;
   private final Consumer<String> onRollback;
   private final Consumer<Failure> onMustStop;
@@ -129,6 +130,7 @@ public final class StartupRollbackCheck {
     this.rosterPeers = rosterPeers;
     this.witness = witness;
     this.fence = new RecoveryFenceCheck(mapStore, !doubts.isEmpty());
+    this.confirmation = new MapConfirmation(identity.history(), members, witness, calls);
     this.calls = calls;
     this.onRollback = onRollback;
     this.onMustStop = onMustStop;
@@ -254,7 +256,9 @@ public final class StartupRollbackCheck {
             done.refuse(
                 ErrorCode.UNAVAILABLE, "This broker has not joined, and vouches for no map.");
           } else if (!map.uses(caller) && !witness.areMostWith(map, members::isUp)) {
-            done.refuse(ErrorCode.UNAVAILABLE, "Too few brokers are up to confirm this map.");
+            done.fail(MapConfirmation.TOO_FEW);
+          } else if (request.ofAStranger() && (request.copied() || map.hasLeft(caller))) {
+            confirmation.confirm(map, done);
           } else {
             done.ok(map);
           }

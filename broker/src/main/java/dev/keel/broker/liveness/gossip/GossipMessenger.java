@@ -35,6 +35,7 @@ public final class GossipMessenger {
   private final TimedCalls calls;
   private final List<Address> seeds;
   private final DiskHistory history;
+  private final boolean isCopy;
   private final BooleanSupplier hasPassedCheck;
   private final Runnable onFenced;
   private boolean pulling;
@@ -48,12 +49,14 @@ public final class GossipMessenger {
       TimedCalls calls,
       List<Address> seeds,
       DiskHistory history,
+      boolean isCopy,
       BooleanSupplier hasPassedCheck,
       Runnable onFenced) {
     this.onFenced = onFenced;
     this.hasPassedCheck = hasPassedCheck;
     this.seeds = seeds;
     this.history = history;
+    this.isCopy = isCopy;
     this.accessList = accessList;
     this.members = members;
     this.saved = saved;
@@ -244,7 +247,7 @@ public final class GossipMessenger {
       members.meet(gossip.sender());
     }
     if (theirs != null && saved.wants(theirs, gossip.epoch()) && mayTakeMapFrom(gossip.sender())) {
-      pullMap(gossip.sender().address(), seeds.contains(from));
+      pullMap(gossip.sender(), seeds.contains(from));
     }
     return Result.ok(gossip);
   }
@@ -326,15 +329,19 @@ public final class GossipMessenger {
     }
   }
 
-  private void pullMap(Address from, boolean isSeed) {
+  private void pullMap(MemberState sender, boolean isSeed) {
     if (pulling) {
       return;
     }
     pulling = true;
+    Address from = sender.address();
     long epoch = saved.epoch();
+    ClusterMap held = saved.current();
+    boolean isStranger = held != null && held.isStranger(sender.disk());
+    boolean copied = isCopy && !hasPassedCheck.getAsBoolean();
     calls.call(
         from,
-        new ClusterRequest.PullMap(history, !saved.hasOrIsSavingMap(), epoch),
+        new ClusterRequest.PullMap(history, !saved.hasOrIsSavingMap(), epoch, isStranger, copied),
         PATIENCE,
         result -> {
           pulling = false;

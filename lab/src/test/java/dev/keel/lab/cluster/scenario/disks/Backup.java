@@ -42,6 +42,11 @@ public final class Backup {
     broker.machine().drive().restore(requireNonNull(copies.get(broker)));
   }
 
+  /** The same as copied files, which shows, and not as a snapshot of the volume. */
+  public void putFilesBack(SimBroker broker) {
+    broker.machine().drive().restoreFiles(requireNonNull(copies.get(broker)));
+  }
+
   /** Puts every copy back, and starts the brokers. */
   public void restore() {
     copies.keySet().forEach(this::putBack);
