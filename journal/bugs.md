@@ -318,7 +318,11 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [320](bugs/320-resend-in-another-tail.md) | `orphans republish` stores a record twice if its resend is in another orphaned tail | **open** |
 | [321](bugs/321-certs-signs-as-the-wrong-ca.md) | `keel certs` replaced a broker's files with a certificate that no CA had signed | fixed |
 | [322](bugs/322-mixed-group-deposes-leaders.md) | The first fix of 305 stalled the control loops for a group whose members read different topics | fixed |
+| [323](bugs/323-recovery-puts-a-republished-tail-back.md) | A recovery with no survivor puts a republished tail back into its topic | fixed |
+| [326](bugs/326-recovery-believes-higher-taken-back-terms.md) | A recovery believes a history that was taken back, if that has the higher terms | **open** |
+| [328](bugs/328-unmarked-copy-of-a-republished-tail.md) | A recovery puts a republished tail back, from a copy that no audit has marked | **open** |
 | [329](bugs/329-tunnel-hides-a-frozen-broker.md) | A tunnel's relay hid a frozen broker from a gateway | fixed |
+| [331](bugs/331-stall-during-start-crashes-the-broker.md) | A broker that was starved or paused while it started died with a `NullPointerException` | fixed |
 
 ## Before the numbered list
 

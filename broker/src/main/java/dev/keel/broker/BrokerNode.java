@@ -194,6 +194,7 @@ public final class BrokerNode {
     ReservedDisk reserved =
         new ReservedDisk(disk, host.newLoop("disk-reserve"), settings.storage().headroomBytes());
     BrokerNode node = new BrokerNode(host, reserved, settings, authenticator, metrics, supervisor);
+    node.healthMonitor.start();
     var control =
         new Network.Acceptor(node.controlLoop, connection -> node.control.get().accept(connection));
     var data =

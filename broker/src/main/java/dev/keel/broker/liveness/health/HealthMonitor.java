@@ -42,8 +42,9 @@ public final class HealthMonitor {
   private @Nullable HandoverProgress handoverProgress;
   private @Nullable HandoverWait shutdown;
   private long lastTickNanos;
+  private volatile boolean started;
 
-  /** {@code onChange} is called on {@code loop}. */
+  /** {@code onChange} is called on {@code loop}, and not before {@link #start}. */
   public HealthMonitor(Loop loop, DiskId self, Consumer<BrokerCondition> onChange) {
     this.loop = loop;
     this.self = self;
@@ -53,6 +54,11 @@ public final class HealthMonitor {
           lastTickNanos = loop.nanoTime();
           loop.every(TICK, this::tick);
         });
+  }
+
+  /** Call it once the broker is built. */
+  public void start() {
+    started = true;
   }
 
   public void update(DataLoopStatus report) {
@@ -78,6 +84,9 @@ public final class HealthMonitor {
   private void tick() {
     Duration elapsed = Duration.ofNanos(loop.nanoTime() - lastTickNanos);
     lastTickNanos += elapsed.toNanos();
+    if (!started) {
+      return;
+    }
     Duration networkDelay = data.networkSlow() ? SLOW_NETWORK_DELAY : Duration.ZERO;
     Duration longestWait =
         Collections.max(List.of(elapsed.minus(TICK), data.flushDelay(), networkDelay));
