@@ -314,14 +314,21 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [312](bugs/312-survivor-missed-the-rollback.md) | A recovery from a witness that never heard of its rollback keeps the history that was taken back | **open** |
 | [313](bugs/313-upgrade-loses-topics.md) | The fix of 302 made an upgrade from an earlier build lose topics | fixed |
 | [314](bugs/314-frozen-member-keeps-keys-under-quota.md) | The fix of 296 let a frozen member under a quota keep its keys for up to 60 s | fixed |
+| [315](bugs/315-kafkajs-sendbatch-refused-for-minutes.md) | After one killed broker, an idempotent KafkaJS `sendBatch` was refused for minutes | fixed |
+| [316](bugs/316-kafkajs-stops-when-listeners-are-added.md) | Adding Kafka listeners stopped busy idempotent KafkaJS producers for good | fixed |
+| [317](bugs/317-kafkajs-sendbatch-stored-twice.md) | After a reset connection, an idempotent KafkaJS `sendBatch` can be stored twice | **open** |
+| [318](bugs/318-copy-takes-a-missed-brokers-map.md) | A copy took the map of a missed broker that was never stopped | fixed |
 | [319](bugs/319-lag-of-zero-on-a-failure.md) | A group that could not read was said to have a lag of exactly 0 | fixed |
 | [320](bugs/320-resend-in-another-tail.md) | `orphans republish` stores a record twice if its resend is in another orphaned tail | **open** |
 | [321](bugs/321-certs-signs-as-the-wrong-ca.md) | `keel certs` replaced a broker's files with a certificate that no CA had signed | fixed |
 | [322](bugs/322-mixed-group-deposes-leaders.md) | The first fix of 305 stalled the control loops for a group whose members read different topics | fixed |
 | [323](bugs/323-recovery-puts-a-republished-tail-back.md) | A recovery with no survivor puts a republished tail back into its topic | fixed |
+| [324](bugs/324-java-2-0-stranded-by-a-dead-seed.md) | Kafka's Java producer 2.0 was stranded when its leader and its only seed were dead | fixed |
 | [326](bugs/326-recovery-believes-higher-taken-back-terms.md) | A recovery believes a history that was taken back, if that has the higher terms | **open** |
+| [327](bugs/327-kafkajs-mislabels-its-leader.md) | KafkaJS can mislabel its connection to the leader, and then fails every send | **open** |
 | [328](bugs/328-unmarked-copy-of-a-republished-tail.md) | A recovery puts a republished tail back, from a copy that no audit has marked | **open** |
 | [329](bugs/329-tunnel-hides-a-frozen-broker.md) | A tunnel's relay hid a frozen broker from a gateway | fixed |
+| [330](bugs/330-snapshot-of-a-broker-that-was-down.md) | A snapshot of a broker that was down takes the map of brokers that a restore missed | **open** |
 | [331](bugs/331-stall-during-start-crashes-the-broker.md) | A broker that was starved or paused while it started died with a `NullPointerException` | fixed |
 
 ## Before the numbered list
