@@ -16,9 +16,10 @@
 
 To set the witness's directory aside was considered. With three brokers that leaves one replica of each group, since the restored disk goes too, and it would hide the witness's orphaned tails.
 
-**Left:** by reading, a child cannot be put back if the second history has given its id to another.
+**Open:** a child cannot be put back if an operator has split another vnode in the second history, which gives out the same id. The child's topics and groups then have no leader. No fix was built: the Raft logs on the witnesses bear that id, so the root would have to skip ids as it does epochs, and an era has only 10,000.
+To avoid it, split no vnode after a restore until every broker is back.
 
-**Test:** `AfterALateRollbackTest` and `SplitTakenBackTest`.
+**Test:** `AfterALateRollbackTest` and `SplitTakenBackTest`, whose `orThoughAnotherSplitHasTakenItsChildsId` is expected to fail.
 
 **Cost:** a start while another replica of the root is down changes the map once, and epochs can be large. None are skipped beyond 2^31 in an era. The log of a child that was taken back stays on the witness's disk until its id is used again.
 Format: a field each in the map and in the snapshots of the root and of a vnode, and a command. Protocol: one request.

@@ -10,8 +10,11 @@ With one failure and 64 vnodes, topics came back one after another over 8 s.
 **Fix:** the child's replica starts at the first message of a leader or candidate. It waits only if a replica here had the child's arc under a leader of a later term than the sender's log has.
 A child's terms follow its ancestors', so that takes a rollback.
 
-**Left:** after a restart, a log shows such a leader only by its snapshot or its commands. If the second history has neither, the first history's child may be elected before the parent splits again. By reading, the two then have the same state, but what that child commits in between can be overwritten.
+**Fix, for a child that is elected before its parent splits again:** after a restart, a log shows such a leader only by its snapshot or its commands. If the second history has neither, the first history's child can serve.
+On the simulator, a third replica then took the new handover, with its later term, won an election, and overwrote a topic's creation. Now the state of a repeated split ranks by the parent's last command before it (`SplitHandover.logTerm`), so it displaces the first child only if the second history has a command.
 
-**Test:** `MissedSplitTest`. `SplitTakenBackTest.aSplitThatOnlyTheMapHasIsMadeAgainFromTheLaterState` fails if the replica never waits.
+**Left, as part of 109:** the second history's first command would have to commit between the child's start and the repeated split. A leader that has the map splits at once, so it must lack a map that its follower has. No run has shown that.
 
-**Cost:** none.
+**Test:** `MissedSplitTest`. `SplitTakenBackTest.aSplitThatOnlyTheMapHasIsMadeAgainFromTheLaterState` fails if the replica never waits, and `aFirstChildThatServesAgainKeepsItsCommits` without the second fix.
+
+**Cost:** format: an optional field in a vnode's snapshot.

@@ -262,9 +262,11 @@ public final class RaftHost {
 
   /**
    * Gives a replica that is yet to be started a Raft log that begins with a snapshot. Every replica
-   * that is seeded must get the same state and term. The group's first leader has a later term.
+   * that is seeded must get the same state and terms. The group's first leader has a later term
+   * than {@code term}, and the snapshot has {@code logTerm}.
    */
-  public void seed(VnodeId group, ReplicaSet replicaSet, Term term, List<Bytes> state) {
+  public void seed(
+      VnodeId group, ReplicaSet replicaSet, Term term, Term logTerm, List<Bytes> state) {
     check(!hosts(group) && !hasLog(group), "only a new replica is seeded");
     List<Bytes> records =
         SeededRaftLog.of(
@@ -273,6 +275,7 @@ public final class RaftHost {
             replicaSet.incarnationOf(self).orElseThrow(),
             replicaSet,
             term,
+            logTerm,
             EntryApplier.firstSnapshot(state));
     replaceUnclaimed(group, records);
   }

@@ -126,7 +126,8 @@ public final class VnodeHost {
       if (awaitingHandover.remove(handover.child())) {
         ReplicaSet replicaSet =
             context.router().ring().find(handover.child()).orElseThrow().replicaSet();
-        raft.seed(handover.child(), replicaSet, handover.term(), handover.snapshot());
+        raft.seed(
+            handover.child(), replicaSet, handover.term(), handover.logTerm(), handover.snapshot());
         start(handover.child(), replicaSet);
       }
     }

@@ -127,6 +127,7 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
 
   @Override
   public Result<Done> apply(VnodeCommand command, Term term) {
+    Term before = lastTerm;
     if (!recovering && !(command instanceof VnodeCommand.BeginRecovery)) {
       lastTerm = term;
     }
@@ -137,7 +138,7 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
       case VnodeCommand.ForGroups(var change, int version) ->
           version == arcVersion ? groups.apply(change, term) : OLD_ARC;
       case VnodeCommand.Split(var map, var child) ->
-          split(map, map.ring().find(child).orElseThrow(), term);
+          split(map, map.ring().find(child).orElseThrow(), term, before);
       case VnodeCommand.BeginRecovery(long floor, long end) -> beginRecovery(floor, end);
       case VnodeCommand.EndRecovery end -> {
         recovering = false;
@@ -155,7 +156,7 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
    * finds a moved topic or group missing. The root orders a split only once the one before is
    * complete, so an earlier handover is no longer needed.
    */
-  private Result<Done> split(ClusterMap map, Vnode child, Term term) {
+  private Result<Done> split(ClusterMap map, Vnode child, Term term, Term before) {
     if (child.start() <= lastHash) {
       Predicate<String> moves = name -> Ring.hashOf(name) >= child.start();
       VnodeState upper = new VnodeState(settings, () -> {});
@@ -170,7 +171,8 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
       setArc(
           child.start() - 1,
           arcVersion + 1,
-          new SplitHandover(child.id(), map, term, upper.snapshot()));
+          new SplitHandover(
+              child.id(), map, term, upper.snapshot(), child.parent() == null ? before : null));
     }
     return APPLIED;
   }

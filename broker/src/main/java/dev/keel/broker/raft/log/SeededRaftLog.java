@@ -24,9 +24,10 @@ public final class SeededRaftLog {
       ReplicaIncarnation owner,
       ReplicaSet replicaSet,
       Term term,
+      Term logTerm,
       List<Bytes> chunks) {
     RaftConfiguration voters = RaftConfiguration.initial(replicaSet.initialVoters());
-    return of(raftLogs, group, owner, INDEX, term, voters, chunks);
+    return of(raftLogs, group, owner, INDEX, term, logTerm, voters, chunks);
   }
 
   /** The same, for a snapshot that stands for a whole earlier log. */
@@ -36,6 +37,7 @@ public final class SeededRaftLog {
       ReplicaIncarnation owner,
       long index,
       Term term,
+      Term logTerm,
       RaftConfiguration voters,
       List<Bytes> chunks) {
     int raftTerm = Math.toIntExact(term.value());
@@ -45,7 +47,7 @@ public final class SeededRaftLog {
     records.add(
         new RaftLogRecord.Snapshot(
             index,
-            raftTerm,
+            Math.toIntExact(logTerm.value()),
             voters,
             new SnapshotChunkStore(raftLogs, group).replace(index, chunks)));
     return records.stream().map(RaftLogRecord.CODEC::encode).toList();

@@ -55,6 +55,6 @@ public final class SurvivorLog {
     ReplicaSetView view = log.replicaSetView();
     var voters = new RaftConfiguration(index, recovery.voters(), List.of(), List.of(), List.of());
     return SeededRaftLog.of(
-        context.raftLogs(), view.group(), view.self(), index, term, voters, chunks);
+        context.raftLogs(), view.group(), view.self(), index, term, term, voters, chunks);
   }
 }

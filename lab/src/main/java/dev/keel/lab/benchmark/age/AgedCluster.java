@@ -73,6 +73,7 @@ record AgedCluster(AgePlan plan, Path directory, List<Address> addresses, int me
         replicaSet.incarnationOf(disk).orElseThrow(),
         replicaSet,
         SEED_TERM,
+        SEED_TERM,
         EntryApplier.firstSnapshot(snapshot));
   }
 

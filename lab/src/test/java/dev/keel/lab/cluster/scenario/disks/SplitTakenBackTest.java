@@ -10,6 +10,7 @@ import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.simulator.Drive;
 import dev.keel.simulator.World;
+import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -37,11 +38,7 @@ class SplitTakenBackTest {
   void aSplitThatOnlyTheMapHasIsMadeAgainFromTheLaterState(boolean allRestart) {
     Vnode parent = vnodeSharingWithRoot(1);
     SimBroker restored = without(brokersOf(parent.replicas()), ofRoot).getFirst();
-    List<SimBroker> witnesses =
-        Stream.concat(
-                brokersOf(parent.replicas()).stream().filter(ofRoot::contains),
-                without(ofRoot, brokersOf(parent.replicas())).stream().limit(2))
-            .toList();
+    List<SimBroker> witnesses = witnessesOutside(parent);
     String topic = nameInUpperHalfOf(parent);
 
     takeBackASplit(parent, restored, witnesses);
@@ -74,6 +71,67 @@ class SplitTakenBackTest {
     bringBack(witnesses);
 
     assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a1");
+  }
+
+  @Test
+  @ExpectedToFail(bug = 230, with = "No leader answered")
+  void orThoughAnotherSplitHasTakenItsChildsId() {
+    Vnode parent = vnodeSharingWithRoot(2);
+    List<SimBroker> ofParent = brokersOf(parent.replicas());
+    SimBroker restored = ofParent.stream().filter(ofRoot::contains).findFirst().orElseThrow();
+    List<SimBroker> witnesses =
+        Stream.concat(
+                without(ofParent, List.of(restored)).stream(),
+                without(ofRoot, ofParent).stream().limit(1))
+            .toList();
+    Vnode other =
+        ring.vnodes().stream()
+            .filter(vnode -> without(brokersOf(vnode.replicas()), witnesses).size() >= 2)
+            .findFirst()
+            .orElseThrow();
+    String topic = nameInUpperHalfOf(parent);
+    cluster.createTopic(topic);
+    cluster.publish(topic, "a1");
+
+    takeBackASplit(parent, restored, witnesses);
+    cluster.await(cluster.admin().splitVnode(ring, other.id()));
+    bringBack(witnesses);
+
+    assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a1");
+  }
+
+  /** The second history has no command. Its other replica splits again only after the commits. */
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 1137, 1274, 1959})
+  void aFirstChildThatServesAgainKeepsItsCommits(int bystanderAwayMillis) {
+    Vnode parent = vnodeSharingWithRoot(1);
+    SimBroker restored = without(brokersOf(parent.replicas()), ofRoot).getFirst();
+    SimBroker bystander = without(brokersOf(parent.replicas()), ofRoot).getLast();
+    List<SimBroker> witnesses = witnessesOutside(parent);
+    String topic = nameInUpperHalfOf(parent);
+    takeBackASplit(parent, restored, witnesses);
+    cluster.isolate(restored);
+    bystander.machine().kill();
+    witnesses.forEach(SimBroker::start);
+    cluster.runFor(Duration.ofMillis(bystanderAwayMillis));
+    bystander.start();
+    cluster.createTopic(topic);
+    cluster.publish(topic, "a1");
+
+    witnesses.forEach(broker -> broker.machine().kill());
+    cluster.world().heal();
+    cluster.runFor(Duration.ofSeconds(5));
+    bringBack(witnesses);
+
+    assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a1");
+  }
+
+  /** A majority of the root, and of the parent only the replica that they share. */
+  private List<SimBroker> witnessesOutside(Vnode parent) {
+    return Stream.concat(
+            brokersOf(parent.replicas()).stream().filter(ofRoot::contains),
+            without(ofRoot, brokersOf(parent.replicas())).stream().limit(2))
+        .toList();
   }
 
   private void takeBackASplit(Vnode parent, SimBroker restored, List<SimBroker> witnesses) {
