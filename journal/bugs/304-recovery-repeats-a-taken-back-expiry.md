@@ -8,8 +8,11 @@
 
 **Fix:** if a topic's copies show two histories, a recovery keeps each segment that still has records (`TopicCopies.wasDeleted`). Retention deletes it again if it is due.
 
-**Left, as part of 109:** by reading, the word is still taken if no serving broker has a copy of a segment that only the first history opened.
+It does so too if no copy has a number as high as that limit, as when the brokers with the first history's last segment never return.
 
-**Test:** `WitnessReturnsForARecoveryTest.anExpiryThatWasTakenBackDeletesNoLaterRecord`.
+**Open, as part of 109:** the word is still taken if those brokers are gone, and the live history's numbers have since passed the limit. Its segments below the limit are then dropped. The copies look just like those of one history in which a broker missed an expiry.
+To keep every segment that has records passes the test, but would bring back expired records in any recovery that meets such a broker. A fix needs the expiry's term in each broker's catalog, which was not built.
+
+**Test:** `WitnessReturnsForARecoveryTest.anExpiryThatWasTakenBackDeletesNoLaterRecord` and `norIfNoCopyShowsThatHistory`. `norIfTheLiveNumbersHaveSincePassedThoseOfTheExpiry` is expected to fail.
 
 **Cost:** such a recovery may bring back expired records that a broker had yet to delete.

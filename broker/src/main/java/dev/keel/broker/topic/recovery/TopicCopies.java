@@ -155,12 +155,14 @@ final class TopicCopies {
 
   /**
    * A broker deletes only on a committed entry, so the word of one is enough. But that of another
-   * history says nothing of this one's numbers, so then a segment with records is kept.
+   * history says nothing of this one's numbers, so then a segment with records is kept. So it is if
+   * no copy shows the segments that the expiry left.
    */
   boolean wasDeleted(long segment) {
     SegmentCopies found = segments.get(segment);
+    boolean hasRecords = found != null && found.hasRecords();
     return (segment < lowestKept || deleted.contains(segment))
-        && !(hasTwoHistories && found != null && found.hasRecords());
+        && !(hasRecords && (hasTwoHistories || segments.lastKey() < lowestKept));
   }
 
   /** Not if the topic went on in a later term: a rollback or a recovery has undone the deletion. */

@@ -10,8 +10,11 @@ import dev.keel.lab.cluster.harness.Incompressible;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -77,21 +80,94 @@ class WitnessReturnsForARecoveryTest {
     assertThat(records()).containsExactly("live");
   }
 
-  /** The cluster grows, and the record gets a copy on a broker that has no replica of the vnode. */
+  @ParameterizedTest(name = "with a survivor: {0}")
+  @ValueSource(booleans = {true, false})
+  void norIfNoCopyShowsThatHistory(boolean survivor) {
+    takeBackAnExpiryOfAllTheWitnessHas();
+
+    publishAndRecover(survivor);
+
+    assertThat(records()).contains("live");
+  }
+
+  @Test
+  @ExpectedToFail(bug = 304, with = "acknowledged")
+  void norIfTheLiveNumbersHaveSincePassedThoseOfTheExpiry() {
+    takeBackAnExpiryOfAllTheWitnessHas();
+
+    publishAndRecover(
+        false,
+        () -> {
+          for (int leaders = 0; leaders < 20; leaders++) {
+            cluster.leaderFor(TOPIC).restart();
+            cluster.runFor(WHILE);
+            rollback.roll(TOPIC);
+          }
+          publishOutsideTheVnode("later");
+        });
+
+    assertThat(records()).as("acknowledged").contains("live");
+  }
+
+  /** The segment that the expiry leaves is on brokers that never return. */
+  private void takeBackAnExpiryOfAllTheWitnessHas() {
+    cluster.createTopic(TOPIC);
+    cluster.publish(TOPIC, "a1");
+    List<SimBroker> ofRoot = addBrokers(2);
+    List<SimBroker> others = addBrokers(3);
+    ofRoot.forEach(away -> away.machine().kill());
+    rollback.takeBack(
+        () -> {
+          for (int leaders = 0; leaders < 8; leaders++) {
+            rollback.witness.restart();
+            cluster.runFor(WHILE);
+            cluster.publish(TOPIC, "a-expires");
+            rollback.roll(TOPIC);
+          }
+          for (int rolls = 0; rolls < 12 && holders().contains(rollback.witness); rolls++) {
+            rollback.roll(TOPIC);
+            cluster.runFor(WHILE);
+          }
+          assertThat(holders()).doesNotContain(rollback.witness);
+          cluster.await(
+              cluster
+                  .admin()
+                  .alterTopic(TOPIC, old -> old.withRetention(1_000, TopicSettings.UNLIMITED)));
+          cluster.runFor(Duration.ofMinutes(1));
+          others.forEach(other -> other.machine().kill());
+          ofRoot.forEach(SimBroker::start);
+        });
+    cluster.runFor(Duration.ofSeconds(30));
+    cluster.await(cluster.admin().reviveTopic(TOPIC));
+  }
+
+  private List<SimBroker> addBrokers(int count) {
+    List<SimBroker> added = Stream.generate(cluster::addBroker).limit(count).toList();
+    cluster.runFor(Duration.ofSeconds(30));
+    return added;
+  }
+
+  private List<SimBroker> holders() {
+    return cluster.describe(TOPIC).ranges().getFirst().placement().replicas().stream()
+        .map(cluster::withDisk)
+        .toList();
+  }
+
   private void publishAndRecover(boolean survivor) {
+    publishAndRecover(survivor, () -> {});
+  }
+
+  /** The cluster grows, and the record gets a copy on a broker that has no replica of the vnode. */
+  private void publishAndRecover(boolean survivor, Runnable between) {
     for (int added = 0; added < 6; added++) {
       cluster.addBroker();
     }
     cluster.awaitStatus(status -> !rollback.replicasFor(TOPIC).contains(rollback.witness));
     cluster.runFor(Duration.ofMinutes(1));
-    List<SimBroker> replicas = rollback.replicasFor(TOPIC);
-    do {
-      rollback.roll(TOPIC);
-    } while (cluster.describe(TOPIC).ranges().getFirst().placement().replicas().stream()
-        .map(cluster::withDisk)
-        .allMatch(replicas::contains));
-    cluster.publish(TOPIC, "live");
+    publishOutsideTheVnode("live");
+    between.run();
     cluster.runFor(WHILE);
+    List<SimBroker> replicas = rollback.replicasFor(TOPIC);
     VnodeId vnode = rollback.map().ring().ownerOf(TOPIC);
     replicas.stream().limit(survivor ? 2 : 3).forEach(lost -> lost.machine().kill());
     rollback.witness.start();
@@ -103,6 +179,14 @@ class WitnessReturnsForARecoveryTest {
     }
     cluster.awaitStatus(status -> status.view().vnodesWithoutMajority().contains(vnode));
     rollback.recover(vnode);
+  }
+
+  private void publishOutsideTheVnode(String value) {
+    List<SimBroker> replicas = rollback.replicasFor(TOPIC);
+    do {
+      rollback.roll(TOPIC);
+    } while (replicas.containsAll(holders()));
+    cluster.publish(TOPIC, value);
   }
 
   private List<String> records() {
