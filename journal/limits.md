@@ -9,7 +9,7 @@ A row that is **not settled** has no verdict yet, and so no bug's number or mark
 |---|---|---|---|
 | 1 | A disk loses its last flushed writes, or its journal's end and watermark | fixed | 1: `PowerCutAndDamageTest`, `JournalTailAndWatermarkTest` |
 | 2 | A vnode or the root that loses two replicas is never rebuilt | fixed | 43 (`LostVnodeTest`, `StaleSurvivorTest`, `RecoveryLossesTest`, `LostDisksIT.lostVnodes`), also with all three lost; the root is 130. 171, 172 and 181 are fixed |
-| 3 | A restored disk serves before it is caught | open | 109. Fixed for copied files and for a volume whose cache file is current (`CopiedDirectoryTest`, `RolledBackRaftEntryTest`), and no id or segment's number is used twice (98, 110, 180). Open for a snapshot of the whole machine (`LateRollbackTest`); replicas then converge (217), and so does the map (230), and deletions are undone (229), and moves that were taken back are repaired (248) |
+| 3 | A restored disk serves before it is caught | open | 109. Fixed for copied files and for a volume whose cache file is current (`CopiedDirectoryTest`, `RolledBackRaftEntryTest`), and no id or segment's number is used twice (98, 110, 180). Open for a snapshot of the whole machine (`LateRollbackTest`); replicas then converge (217), and so does the map (230), and deletions are undone (229), and moves that were taken back are repaired (248). Their corners were tried: that of 265 is fixed, and those of 229, 230, 248 and 304 are open, each with a marked test |
 | 4 | Such a tail is dropped unreported | fixed | 116, 12, 13, 20: `OrphanedTailTest`, `LateOrphanedTailTest`, `YoungOrphanedTailTest`. Removing a dead holder is the operator's word, and its tail is listed if it returns |
 | 5 | A sealed segment with no whole copy stops its keys' readers | fixed | 44: `revive` cuts it and records a gap (`LostSegments`); `SimulationTest` demands `majority_losses` of sealed segments |
 | 6 | A full disk frees nothing behind its sorter | fixed | 52: `FullDiskBehindTheSorterTest` |

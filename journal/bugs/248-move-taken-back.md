@@ -16,8 +16,9 @@ Each step is an ordinary change of voters by the group's own majority, so a wron
 
 A prototype had put the lost move back into the map. It was left out, since the newcomer has by then deleted its log, and would vote again as the same incarnation.
 
-**Left:** by reading, the repair needs a leader. A vnode that loses one of its two sound voters for good before the repair needs a recovery, which is allowed only once a second of the map's replicas is lost.
+**Open:** the repair needs a leader. A vnode that loses one of its two sound voters for good before the repair has none, and by the map it still has a majority, so no recovery is offered. That is allowed only once a second of the map's replicas is lost.
+No fix was built: the root would have to recover a vnode on one voter's word, while most of its replicas are up.
 
-**Test:** `MoveTakenBackTest` and `RandomMoveTakenBackTest`.
+**Test:** `MoveTakenBackTest` and `RandomMoveTakenBackTest`. `itIsServedOrCanBeRecoveredThoughOneWitnessNeverReturns` is expected to fail.
 
 **Cost:** a broker looks at each vnode that it leads every 2 s, and sends nothing unless it differs. Protocol: one request.

@@ -7,6 +7,7 @@ import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.simulator.Drive;
 import dev.keel.simulator.World;
+import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +19,28 @@ class MoveTakenBackTest {
 
   @Test
   void aVnodeWhoseLogHasTheMoveGetsThreeReplicasAgain() {
+    takeBackAMove().forEach(SimBroker::start);
+    cluster.runFor(Duration.ofMinutes(1));
+
+    assertThat(cluster.awaitStatus(ClusterStatus::isServing).underReplicated())
+        .as("under-replicated")
+        .isZero();
+  }
+
+  @Test
+  @ExpectedToFail(bug = 248, with = "served, or recoverable")
+  void itIsServedOrCanBeRecoveredThoughOneWitnessNeverReturns() {
+    takeBackAMove().getFirst().start();
+    cluster.runFor(Duration.ofMinutes(1));
+
+    ClusterStatus status = cluster.await(cluster.admin().clusterStatus());
+    assertThat(status.isServing() || !status.view().vnodesWithoutMajority().isEmpty())
+        .as("served, or recoverable")
+        .isTrue();
+  }
+
+  /** Returns the witnesses, which are down. */
+  private List<SimBroker> takeBackAMove() {
     cluster.createTopic("arrivals");
     List<SimBroker> ofVnode =
         cluster.leaderFor("arrivals").savedMap().ring().vnodes().getFirst().replicas().stream()
@@ -38,11 +61,6 @@ class MoveTakenBackTest {
     restored.start();
     bystanders.forEach(SimBroker::start);
     cluster.runFor(Duration.ofSeconds(5));
-    witnesses.forEach(SimBroker::start);
-    cluster.runFor(Duration.ofMinutes(1));
-
-    assertThat(cluster.awaitStatus(ClusterStatus::isServing).underReplicated())
-        .as("under-replicated")
-        .isZero();
+    return witnesses;
   }
 }
