@@ -279,3 +279,26 @@ What the logs say:
 - **In 500008 each restarted broker fell silent for about 3 s**, just after it had joined. Thread dumps of another restart showed the control loop replaying Raft logs then. In 500001, with cores to spare, such a silence lasted 0.6 s at most.
 - **In 500003 and 500004** some calls took 7 s and more just before the fault. In the first, five vnodes elected their leader again while the stopped broker started; why is not known. In the second, two brokers took 2.3 s to suspect the isolated one, soon after all had restarted.
 - **The waits of 500006 and 500009 fit the lack of cores**: the rolling restarts that cost 249 s there cost 2.9 in 500014. The revocation and the random faults were not repeated alone.
+
+## At d5cb66c1
+
+By an eleventh reader, with the same options: only part of the set, two at a time on seven shared cores, without the JVM's second compiler. The cores were 93% to 98% busy, but for the later part of 510005, which ran alone.
+Each was run once. 510006 was added because 510001 ended before its record was judged; that failure stands.
+
+| Commit | Tool and options | Seed | Faults | Counts | Breaches |
+|---|---|---|---|---|---|
+| d5cb66c1 | `clients --brokers 5`; load 27, 150 | 510001 | 4: 2 each of restore, lost_vnode | Not counted | **Failed.** After the last recovery an empty broker crashed as it started ([bug 331](../bugs/331-stall-during-start-crashes-the-broker.md)). So the records have no verdict |
+| d5cb66c1 | `outside --brokers 3`; load 27, 115 | 510002 | 17, of 14 kinds | 48,243 calls, 67,493 records | None. Waits: 0.7 s and 4.4 s |
+| d5cb66c1 | `outside --brokers 7 --zones`; load 115, 109 | 510003 | 18, of 17 kinds | 54,339 calls, 76,966 records | None by the rules. **T1 was missed** in the rolling restart: 2.1 s. 4.3 s at a return |
+| d5cb66c1 | `outside --brokers 5`; load 150, 129 | 510004 | 15, of 14 kinds | 35,360 calls, 46,235 records | None by the rules. **T1 was missed**: 3.8 s at a lose. 7.7 s after a fault's end |
+| d5cb66c1 | `clients --secure`; load 129, 70 | 510005 | 8: revoke, kill, cut, reset, slow_link, new_token, renew, rotate | 569,421 records, 10,916 hostile requests | No wrong answer; no `--target` was given. At the kill and the cut all waited at most 1.4 s. **T1 was missed** at the revocation: Kafka's producer waited 16.7 s, other producers up to 9.5, and handlers 23.4. Kafka's producer also waited 2.6 at the new token and 3.1 in the rolling restarts |
+| d5cb66c1 | `clients --brokers 5`; load 117, 91 | 510006 | 2: restore, lost_vnode | 228,637 records acknowledged, 198,412 stored, 14 possible gaps told | None. Reported only, and not traced: Kafka's producer waited up to 87 s, and other producers 31 |
+
+What the logs say:
+
+- **Bug 331.** A script that pauses a starting broker five times repeated it in three starts of four, and in neither of two that were paused later. At 363b58fe, with the fix, it showed in none of six.
+- **In 510003** two produces waited while a broker handed over. Their range was sealed 2.1 s after the signal, and then split; each step took 0.3 s.
+- **In 510004** the cut came 16 s into the run, when calls already took up to 4.7 s and splits up to 1 s. The broker was suspected after 1.7 to 2.0 s, and its segments were sealed within 3.0. No run on idle cores was made, so the load is not shown to be the cause of either miss.
+- **In 510005** Kafka's producer and the handlers were behind before the revocation began, and 510006 shared the cores, which were 97% busy. Those waits were not traced further.
+
+No topic of `clients` has a retention, and `outside` recovers no vnode, so neither tool meets the pause of retention after a recovery. Nor does either republish a tail.
