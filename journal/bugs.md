@@ -330,6 +330,8 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [329](bugs/329-tunnel-hides-a-frozen-broker.md) | A tunnel's relay hid a frozen broker from a gateway | fixed |
 | [330](bugs/330-snapshot-of-a-broker-that-was-down.md) | A snapshot of a broker that was down takes the map of brokers that a restore missed | **open** |
 | [331](bugs/331-stall-during-start-crashes-the-broker.md) | A broker that was starved or paused while it started died with a `NullPointerException` | fixed |
+| [332](bugs/332-short-wait-starves-under-a-shared-quota.md) | The fix of 314 starved a gRPC member with a short wait, under a shared quota | fixed |
+| [333](bugs/333-throttled-delivery-has-no-cursor.md) | The fix of 314 gave a member's first throttled delivery no cursor | fixed |
 
 ## Before the numbered list
 

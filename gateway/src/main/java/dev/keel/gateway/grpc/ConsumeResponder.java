@@ -8,11 +8,13 @@ import dev.keel.common.Cursor;
 import dev.keel.gateway.api.FetchLimits;
 import dev.keel.protocol.access.Permission;
 import dev.keel.protocol.access.Right;
+import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.result.Failure;
 import dev.keel.runtime.access.ByteQuota;
 import dev.keel.runtime.access.Principal;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import keel.v1.ConsumeRequest;
@@ -77,7 +79,10 @@ final class ConsumeResponder implements Responder<ConsumeRequest, keel.v1.Delive
     }
     throttledNanos = null;
     FencingToken token = KeelService.tokenOf(request.getToken());
-    String cursor = Objects.toString(cursorOf(request), "");
+    Cursor cursor =
+        Objects.requireNonNullElse(
+            cursorOf(request),
+            new DecodedCursor(Map.of(), DecodedCursor.Issuer.of(member, token.generation())));
     return calls
         .heartbeat(member)
         .thenApply(
@@ -86,7 +91,7 @@ final class ConsumeResponder implements Responder<ConsumeRequest, keel.v1.Delive
               if (stale != null) {
                 throw stale.toException();
               }
-              return keel.v1.Delivery.newBuilder().setCursor(cursor).build();
+              return keel.v1.Delivery.newBuilder().setCursor(cursor.toString()).build();
             });
   }
 

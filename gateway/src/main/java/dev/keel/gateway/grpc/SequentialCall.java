@@ -81,7 +81,7 @@ final class SequentialCall<Q extends Message, R extends Message> extends ServedC
       return;
     }
     if (request != null) {
-      respond(request, isThrottled(responder.quota()));
+      respond(request, awaitsItsTurn(responder.quota()));
     } else if (!hasNoMoreRequests()) {
       requestNext();
     } else if (type.clientSendsOneMessage()) {

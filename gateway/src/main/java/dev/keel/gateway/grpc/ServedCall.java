@@ -26,6 +26,7 @@ abstract class ServedCall<R extends Message> extends ServerCall.Listener<byte[]>
   private final MemoryBudget.Share unread;
   private @Nullable Future<?> unreadTimer;
   private @Nullable Future<?> quotaTimer;
+  private @Nullable Long turnNanos;
   private boolean sentHeaders;
   private boolean open = true;
   private boolean requesting;
@@ -104,7 +105,18 @@ abstract class ServedCall<R extends Message> extends ServerCall.Listener<byte[]>
 
   /** Whether the caller is over its quota. If so, the call proceeds once that has ended. */
   final boolean isThrottled(ByteQuota quota) {
-    long delayNanos = quota.delayNanos(System.nanoTime());
+    return waitFor(quota.delayNanos(System.nanoTime()));
+  }
+
+  /** The same, but only for the debt that it first met, whatever other calls add to that. */
+  final boolean awaitsItsTurn(ByteQuota quota) {
+    long now = System.nanoTime();
+    long delayNanos = turnNanos == null ? quota.delayNanos(now) : turnNanos - now;
+    turnNanos = delayNanos > 0 ? now + delayNanos : null;
+    return waitFor(delayNanos);
+  }
+
+  private boolean waitFor(long delayNanos) {
     if (delayNanos > 0 && quotaTimer == null) {
       quotaTimer =
           resources

@@ -7,10 +7,12 @@ import dev.keel.protocol.access.AccessRule;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import keel.v1.CommitRequest;
 import keel.v1.ConsumeRequest;
 import keel.v1.JoinRequest;
 import keel.v1.KeelGrpc;
 import keel.v1.Membership;
+import keel.v1.ReadRequest;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -23,13 +25,7 @@ class OverQuotaIT {
   void aGrpcMemberKeepsItsPlace() {
     CLUSTER.fill(CLUSTER.createTopic("arrivals"), 1, 170_000);
     String secret = tokenWithQuota(10_000);
-    var join = JoinRequest.newBuilder().setGroup("billing").addTopics("arrivals").build();
-    Membership joined = GRPC.ask(secret, KeelGrpc.getJoinMethod(), join);
-    var consume =
-        ConsumeRequest.newBuilder()
-            .setMember(joined.getMember())
-            .setToken(joined.getToken())
-            .build();
+    ConsumeRequest consume = join(secret, "arrivals");
     assertThat(GRPC.ask(secret, KeelGrpc.getConsumeMethod(), consume).getRecordsList()).hasSize(1);
 
     assertThat(
@@ -43,10 +39,7 @@ class OverQuotaIT {
   void butIsAnsweredOnceItHasWaitedAsLongAsItAsked() {
     CLUSTER.fill(CLUSTER.createTopic("tides"), 1, 900_000);
     String secret = tokenWithQuota(1);
-    var join = JoinRequest.newBuilder().setGroup("customs").addTopics("tides").build();
-    Membership joined = GRPC.ask(secret, KeelGrpc.getJoinMethod(), join);
-    var consume =
-        ConsumeRequest.newBuilder().setMember(joined.getMember()).setToken(joined.getToken());
+    var consume = join(secret, "tides").toBuilder();
     String cursor = GRPC.ask(secret, KeelGrpc.getConsumeMethod(), consume.build()).getCursor();
 
     var empty =
@@ -55,6 +48,54 @@ class OverQuotaIT {
 
     assertThat(empty.getRecordsList()).isEmpty();
     assertThat(empty.getCursor()).isEqualTo(cursor);
+  }
+
+  @Test
+  void theCursorOfSuchAnAnswerCanBeCommittedAndSkipsNothing() {
+    CLUSTER.fill(CLUSTER.createTopic("pilots"), 1, 900_000);
+    String secret = tokenWithQuota(1);
+    GRPC.ask(secret, KeelGrpc.getReadMethod(), ReadRequest.newBuilder().setTopic("pilots").build());
+    var consume = join(secret, "pilots").toBuilder();
+
+    String cursor = GRPC.ask(secret, KeelGrpc.getConsumeMethod(), consume.build()).getCursor();
+
+    var commit =
+        CommitRequest.newBuilder().setMember(consume.getMember()).setToken(consume.getToken());
+    assertThat(GRPC.codeOf(secret, KeelGrpc.getCommitMethod(), commit.setCursor(cursor).build()))
+        .isNull();
+    var next =
+        GRPC.ask(tokenWithQuota(1), KeelGrpc.getConsumeMethod(), consume.setCursor(cursor).build());
+    assertThat(next.getRecordsList()).hasSize(1);
+  }
+
+  @Test
+  void aMemberThatDoesNotWaitHasItsTurnBesideABusyReader() throws Exception {
+    CLUSTER.fill(CLUSTER.createTopic("tugs"), 40, 300_000);
+    String secret = tokenWithQuota(100_000);
+    var read = ReadRequest.newBuilder().setTopic("tugs").setMaxRecords(1).build();
+    var busy = GRPC.open(secret, KeelGrpc.getReadMethod(), read);
+    busy.read();
+    ConsumeRequest consume = join(secret, "tugs");
+    var member = GRPC.open(secret, KeelGrpc.getConsumeMethod(), consume);
+
+    // Each of the reader's records takes 3 s of the quota.
+    for (int turns = 0; member.read().getRecordsCount() == 0; turns++) {
+      assertThat(turns).isLessThan(3);
+      busy.read();
+      member.write(consume);
+    }
+
+    busy.cancel("Done.", null);
+    member.cancel("Done.", null);
+  }
+
+  private static ConsumeRequest join(String secret, String topic) {
+    var join = JoinRequest.newBuilder().setGroup(topic).addTopics(topic).build();
+    Membership joined = GRPC.ask(secret, KeelGrpc.getJoinMethod(), join);
+    return ConsumeRequest.newBuilder()
+        .setMember(joined.getMember())
+        .setToken(joined.getToken())
+        .build();
   }
 
   @Test
