@@ -254,12 +254,21 @@ class SegmentChainTest {
     sealAt(8);
     found(1, 0, null, 8, 8);
     found(2, 8, before(1, 0, 8), 11, 11);
+    copies.add(DISKS.get(2), new FenceTopic.Copies(List.of(), List.of(), 2, null));
+
+    assertRebuiltAs(tuple(2L, 11L));
+    assertThat(topics.tails().all()).extracting(PossibleTail::from).containsExactly(0L, 0L);
+  }
+
+  @Test
+  void butItStaysInTheTopicIfNoCopyShowsWhatTheExpiryLeft() {
+    sealAt(8);
+    found(1, 0, null, 8, 8);
+    found(2, 8, before(1, 0, 8), 11, 11);
     copies.add(DISKS.get(2), new FenceTopic.Copies(List.of(), List.of(), 50, null));
 
-    assertRebuiltAs();
-    assertThat(topics.tails().all())
-        .extracting(PossibleTail::from)
-        .containsExactlyInAnyOrder(0L, 0L, 8L, 8L);
+    assertRebuiltAs(tuple(1L, 8L), tuple(2L, 11L));
+    assertThat(topics.tails().all()).isEmpty();
   }
 
   @Test
