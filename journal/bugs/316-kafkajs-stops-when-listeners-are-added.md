@@ -6,8 +6,8 @@
 
 **Cause:** the seeds come from the present roster. So the one listener, so far shown under the leader's id, became a seed of a third of the clients, under its own. KafkaJS relabelled its connection, and the send in flight released the wrong lock.
 
-**Fix:** on a connection that has carried records, a listener leaves itself out of the seeds. The producer moves to its new leader, and by the next refresh no send uses the old connection, so its label does no harm.
+**Fix:** on a connection that has carried records, a listener leaves itself out of the seeds. It also [stays the leader](334-kafkajs-still-stops-when-listeners-are-added.md).
 
 **Test:** `KafkaJsFailoverTest.theListenerThatItSendsToIsNotItsSeedAfterOthersAreAdded`.
 
-**Cost:** until that next refresh the producer has one seed fewer, which may be none. A fault at the wrong time can still mislabel the connection: [327](327-kafkajs-mislabels-its-leader.md).
+**Cost:** meanwhile the producer has one seed fewer, which may be none. A fault at the wrong time can still mislabel the connection: [327](327-kafkajs-mislabels-its-leader.md).

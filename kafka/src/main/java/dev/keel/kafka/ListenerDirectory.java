@@ -110,11 +110,16 @@ final class ListenerDirectory {
     List<Node> all =
         nodesOf(view.get().orElseThrow().map().roster().stream()).sorted(affinity).toList();
     List<Node> neverLeading = all.subList(0, (all.size() - 1) / 2);
+    List<Node> fit = candidates().nodes();
+    // A move would fail the send in flight, and the refresh after that could list it as a seed.
+    boolean stays = producesHere && neverLeading.contains(self()) && fit.contains(self());
     Node chosen =
-        candidates().nodes().stream()
-            .max(affinity)
-            .filter(node -> !neverLeading.contains(node))
-            .orElseGet(all::getLast);
+        stays
+            ? self()
+            : fit.stream()
+                .max(affinity)
+                .filter(node -> !neverLeading.contains(node))
+                .orElseGet(all::getLast);
     Set<Node> up = nodes(BrokerLiveness::up).collect(toSet());
     List<Node> seeds =
         neverLeading.stream()

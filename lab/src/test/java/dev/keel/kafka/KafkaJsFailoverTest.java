@@ -132,6 +132,14 @@ class KafkaJsFailoverTest extends IdempotentProducerScenario {
         .doesNotContain(first.address().host());
   }
 
+  @Test
+  void andItStaysItsLeader() {
+    SimBroker first = addListenersUntilTheLeaderIsASeed();
+
+    assertThat(askAt(first, List.of(TOPIC), true).controller().host())
+        .isEqualTo(first.address().host());
+  }
+
   /** Sends that wait for the lock still go to the former leader. */
   @Test
   @ExpectedToFail(bug = 327, with = "the seeds")
