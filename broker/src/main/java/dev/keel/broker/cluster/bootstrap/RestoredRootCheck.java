@@ -23,7 +23,7 @@ import java.util.function.Consumer;
  *
  * <p>While it has no working cluster of its own, it asks a stranger for its root. A root that has a
  * majority, and has never had a disk of this broker's roster, is of another history. So is one from
- * before a recovery of this broker's root.
+ * before a recovery of this broker's root, if a disk of the roster seems restored.
  */
 final class RestoredRootCheck {
   private static final Duration PERIOD = Duration.ofSeconds(5);
@@ -110,7 +110,13 @@ final class RestoredRootCheck {
   private boolean leavesOut(ClusterMap other, ClusterMap held) {
     return other.id().equals(held.id())
         && !other.uses(members.self().disk())
-        && (other.lacksAJoinOf(held) || Era.of(held.epoch()).isAfter(Era.of(other.epoch())));
+        && (other.lacksAJoinOf(held) || isRestoredToBeforeARecovery(other, held));
+  }
+
+  /** Lost volumes that start again have such a root too, but leave this roster's disks alone. */
+  private boolean isRestoredToBeforeARecovery(ClusterMap other, ClusterMap held) {
+    return Era.of(held.epoch()).isAfter(Era.of(other.epoch()))
+        && held.roster().stream().anyMatch(broker -> seemsRestored(broker.disk()));
   }
 
   private <R> void ask(DiskId disk, ClusterRequest<R> request, Consumer<R> then) {

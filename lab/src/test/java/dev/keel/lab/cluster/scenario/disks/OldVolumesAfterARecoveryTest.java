@@ -142,6 +142,20 @@ class OldVolumesAfterARecoveryTest {
     assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1");
   }
 
+  /** No disk of its roster seems restored. It holds a replica that the survivor will need. */
+  @Test
+  void butOneThatOnlyMeetsTheOldVolumesStays() {
+    survivor.machine().kill();
+    startOn(oldVolumes);
+    var standIn = new OtherHost(cluster, "elsewhere", two.getFirst().id(), cluster.seeds());
+    standIn.machine.drive().restore(standIns.getFirst());
+
+    standIn.start();
+    cluster.runFor(ofSeconds(30));
+
+    assertThat(standIn.whyStopped).isEmpty();
+  }
+
   private void recover() {
     cluster.runFor(ofSeconds(20));
     cluster.await(cluster.admin().recoverRoot(true));
