@@ -332,6 +332,9 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [331](bugs/331-stall-during-start-crashes-the-broker.md) | A broker that was starved or paused while it started died with a `NullPointerException` | fixed |
 | [332](bugs/332-short-wait-starves-under-a-shared-quota.md) | The fix of 314 starved a gRPC member with a short wait, under a shared quota | fixed |
 | [333](bugs/333-throttled-delivery-has-no-cursor.md) | The fix of 314 gave a member's first throttled delivery no cursor | fixed |
+| [334](bugs/334-kafkajs-still-stops-when-listeners-are-added.md) | After the fix of 316, adding listeners still stopped busy KafkaJS producers | fixed |
+| [335](bugs/335-stand-ins-stop-when-lost-machines-boot.md) | The fix of 318 stopped the true brokers when lost machines booted first | fixed |
+| [336](bugs/336-moved-broker-gets-no-map.md) | The fix of 318 kept the map from a moved broker, so one lost disk stopped the cluster | fixed |
 
 ## Before the numbered list
 

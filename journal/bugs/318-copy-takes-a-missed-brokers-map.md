@@ -19,4 +19,4 @@ Until they stop, in about ten seconds, missed brokers that are most of a vnode c
 **Test:** `MissedAfterReplacementsTest`.
 
 **Cost:** new fields in `PullMap`, and one request to each serving broker for such a pull. Such a disk gets no map from a stranger while half of the other's serving disks are down or lack it.
-If lost volumes serve again as in [290](290-replaced-majority.md), a stand-in or later broker that meets them with no working cluster stops. It keeps its files.
+It caused [335](335-stand-ins-stop-when-lost-machines-boot.md) and [336](336-moved-broker-gets-no-map.md).
