@@ -335,6 +335,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [334](bugs/334-kafkajs-still-stops-when-listeners-are-added.md) | After the fix of 316, adding listeners still stopped busy KafkaJS producers | fixed |
 | [335](bugs/335-stand-ins-stop-when-lost-machines-boot.md) | The fix of 318 stopped the true brokers when lost machines booted first | fixed |
 | [336](bugs/336-moved-broker-gets-no-map.md) | The fix of 318 kept the map from a moved broker, so one lost disk stopped the cluster | fixed |
+| [337](bugs/337-deleted-topic-returns-at-a-second-recovery.md) | After the fix of 326, a deleted topic could return at a second recovery | fixed |
 
 ## Before the numbered list
 

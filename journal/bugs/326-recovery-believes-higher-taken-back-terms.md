@@ -14,4 +14,4 @@ By reading, an expiry of the other history can also raise a topic's floor over l
 
 **Test:** `DeletionOfAnotherHistoryTest`, whose `norDoesItRemoveTheTopic` is expected to fail, and `SegmentChainTest.whatIsLeftOfASegmentThatOneBrokerHasExpiredIsATail`.
 
-**Cost:** after an ordinary recovery, copies that a broker had yet to delete may be listed, for the operator to discard. A lost broker that returns keeps its copies of a topic whose deletion the survivor had missed.
+**Cost:** after an ordinary recovery, copies that a broker had yet to delete may be listed, for the operator to discard. So may [those of a lost broker that returns](337-deleted-topic-returns-at-a-second-recovery.md). One tester's recovery listed 40 such tails.

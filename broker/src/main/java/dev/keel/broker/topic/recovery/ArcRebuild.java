@@ -14,6 +14,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.TopicName;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -109,6 +111,7 @@ public final class ArcRebuild {
       } else if (!copies.equals(latest)) {
         knownOf(copies).ifPresent(known -> steps.add(new RecoveryStep.Displace(known.id())));
         steps.addAll(asTails(name, copies));
+        knownOf(copies).ifPresent(known -> steps.addAll(tailsOfAbsent(known, copies)));
       }
     }
     Gather.all(
@@ -152,6 +155,28 @@ public final class ArcRebuild {
         tails.add(new Finding.Tail(PossibleTail.ofTakenBackTopic(name, found.segment(), holder)));
       }
     }
+    return adopting(copies, tails);
+  }
+
+  /** Their audit marks these copies, or a later recovery could rebuild the topic from them. */
+  private static List<RecoveryStep> tailsOfAbsent(Topic known, TopicCopies copies) {
+    List<Finding> tails = new ArrayList<>();
+    BiConsumer<Segment, List<DiskId>> add =
+        (segment, replicas) ->
+            replicas.stream()
+                .filter(copies.absent()::contains)
+                .map(holder -> PossibleTail.ofTakenBackTopic(known.name(), segment, holder))
+                .forEach(tail -> tails.add(new Finding.Tail(tail)));
+    for (var sealed : known.sealedSegments().oldest(known.sealedSegments().count())) {
+      add.accept(sealed.segment(), sealed.replicas());
+    }
+    for (var range : known.ranges()) {
+      add.accept(range.segment(), range.segment().placement().replicas());
+    }
+    return adopting(copies, tails);
+  }
+
+  private static List<RecoveryStep> adopting(TopicCopies copies, List<Finding> tails) {
     List<RecoveryStep> steps = new ArrayList<>();
     for (int from = 0; from < tails.size(); from += TAILS_PER_STEP) {
       List<Finding> part = tails.subList(from, Math.min(tails.size(), from + TAILS_PER_STEP));
