@@ -302,3 +302,25 @@ What the logs say:
 - **In 510005** Kafka's producer and the handlers were behind before the revocation began, and 510006 shared the cores, which were 97% busy. Those waits were not traced further.
 
 No topic of `clients` has a retention, and `outside` recovers no vnode, so neither tool meets the pause of retention after a recovery. Nor does either republish a tail.
+
+## At 9948f1b8
+
+By a twelfth reader, with the same options. The first two runs had seven cores each; the later ones ran up to two at a time on seven, without the JVM's second compiler. 520010 and 520011 had `--pace 0.4 --calm 0.1`. Each was run once.
+
+| Commit | Tool and options | Seed | Faults | Counts | Breaches |
+|---|---|---|---|---|---|
+| 9948f1b8 | `clients --target 2`; load 16, 40 | 520001 | 15: kill, stop, pause, cut and isolate, each of each broker | 435,175 records, 60,371 commits | **Failed** on T1, with no wrong answer. At pauses and isolations librdkafka waited up to 7.3 and 3.6 s, and Kafka's producer 3.6 and 3.4: one or two of their timeouts (bug 78). Otherwise at most 1.7 |
+| 9948f1b8 | `clients --target 2`; load 16, 71 | 520002 | 16: cut_member, slow_members, freeze_member and kill_member, of each group | 650,583 records, 123,083 commits | None. Silent members' keys were served again in 9.6 to 10.2 s |
+| 9948f1b8 | `clients --secure`; load 16, 53 | 520003 | 8: revoke, kill, cut, reset, slow_link, new_token, renew, rotate | 516,188 records, 10,503 hostile requests | No wrong answer; no `--target` was given. At the kill and the cut all waited at most 1.5 s. **T1 was missed** at the revocation (Kafka's producer 23.9 s, others up to 14.9) and in the rolling restarts (4.9 and 2.5) |
+| 9948f1b8 | `outside --brokers 7 --zones`; load 40, 92 | 520004 | 20, of 16 kinds | 41,965 calls, 57,482 records | None. Waits: 1.0 s and 3.0 s |
+| 9948f1b8 | `outside --brokers 5`; load 40, 92 | 520005 | 16, of 14 kinds | 39,950 calls, 55,672 records | None. Waits: 0.9 s and 7.4 s |
+| 9948f1b8 | `outside --brokers 3`; load 53, 77 | 520006 | 20, of 20 kinds | 59,783 calls, 81,496 records | None. Waits: 0.8 s and 1.7 s |
+| 9948f1b8 | `clients --random 20`; load 53, 90 | 520007 | 20 of kill, pause, cut, isolate, two, blips, reset and member | 249,975 records, 9,258 commits | No wrong answer; no `--target` was given. **T1 was missed, and not traced:** at one broker's fault Kafka's producer waited up to 14.3 s, and others 6.3 |
+| 9948f1b8 | `clients --brokers 5`; load 71, 30 | 520008 | 4: 2 each of restore, lost_vnode | 318,413 records acknowledged, 274,772 stored, 15 possible gaps told | None. Reported only: Kafka's producer waited up to 48 s, and other producers 24 |
+| 9948f1b8 | `clients --brokers 5 --vnodes 2`; load 71, 65 | 520009 | 2: outage, two_disks | 168,767 records acknowledged, 172,199 stored, 14 possible gaps told | None |
+| 9948f1b8 | `outside --seconds 230 --brokers 5 --zones --faults …`; load 77, 17 | 520010 | 24, of 16 kinds | 49,376 calls, 112,234 records | None. 6.1 s after a fault's end |
+| 9948f1b8 | the same, with other faults; load 77, 16 | 520011 | 26 | Not counted | **No verdict.** It was ended for lack of time, before it had saved its record |
+
+- **No verdict covers** zone, flip, join, tangle, rolling_restart, power_cut or old_ambush, which came only in 520011. Nor did any run have the fix of bug 337.
+- **In 520003** a build and another cluster shared the cores during the revocation, and they were 98% busy. In the rolling restarts they were about 90% busy. Neither was repeated alone, so the load is not shown to be the cause.
+- **Bug 338** was found by reading the fix of 336, and shown by a script. Three brokers were restored from copied files, while three ran on that had joined when one of the first was down. The copies took their map, and no restored topic could be read, in two runs of two. It did not show at 367895d3, nor with the later three stopped, in one run each.
