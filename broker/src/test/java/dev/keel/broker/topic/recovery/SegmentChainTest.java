@@ -261,6 +261,16 @@ class SegmentChainTest {
   }
 
   @Test
+  void soIsWhatIsLeftOfOneThatNothingNames() {
+    found(1, 0, null, 8, 8);
+    found(3, 12, before(2, 8, 12), 20, 20);
+    copies.add(DISKS.get(2), new FenceTopic.Copies(List.of(), List.of(), 3, null));
+
+    assertRebuiltAs(tuple(3L, 20L));
+    assertThat(topics.tails().all()).extracting(PossibleTail::from).containsExactly(0L, 0L);
+  }
+
+  @Test
   void butItStaysInTheTopicIfNoCopyShowsWhatTheExpiryLeft() {
     sealAt(8);
     found(1, 0, null, 8, 8);
