@@ -334,8 +334,9 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [333](bugs/333-throttled-delivery-has-no-cursor.md) | The fix of 314 gave a member's first throttled delivery no cursor | fixed |
 | [334](bugs/334-kafkajs-still-stops-when-listeners-are-added.md) | After the fix of 316, adding listeners still stopped busy KafkaJS producers | fixed |
 | [335](bugs/335-stand-ins-stop-when-lost-machines-boot.md) | The fix of 318 stopped the true brokers when lost machines booted first | fixed |
-| [336](bugs/336-moved-broker-gets-no-map.md) | The fix of 318 kept the map from a moved broker, so one lost disk stopped the cluster | fixed |
+| [336](bugs/336-moved-broker-gets-no-map.md) | The fix of 318 kept the map from a moved broker, so one lost disk stopped the cluster | **open** |
 | [337](bugs/337-deleted-topic-returns-at-a-second-recovery.md) | After the fix of 326, a deleted topic could return at a second recovery | fixed |
+| [338](bugs/338-copy-takes-the-map-of-a-missed-half.md) | The fix of 336 let a restored copy take the map of a missed half | fixed |
 
 ## Before the numbered list
 

@@ -6,7 +6,7 @@
 
 **Cause:** the listener still moved the producer to another leader. KafkaJS then closed the old connection, which failed a send, and refreshed at once at a listener that listed the old one as a seed.
 
-**Fix:** a listener that a producer is sending to stays its leader for as long as it is fit.
+**Fix:** a listener that a producer is sending to, and that the new roster would make its seed, stays its leader for as long as it is fit.
 
 **Test:** `KafkaJsFailoverTest.andItStaysItsLeader`.
 

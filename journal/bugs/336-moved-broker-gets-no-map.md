@@ -6,8 +6,9 @@
 
 **Cause:** most serving disks had to confirm the map, and the broker that asked for it counted as one that lacks it.
 
-**Fix:** the caller has no vote. One that a peer knows to be behind is refused before that.
+**Open:** a fix gave the caller no vote. It passed on real brokers, but then exactly half of a roster could confirm a map, which loses a restore ([338](338-copy-takes-the-map-of-a-missed-half.md)). It was undone, since that is worse.
+The way out is to start empty brokers with the ids and addresses of the removed peers.
 
-**Test:** `MovedWhileAwayTest`.
+**Test:** `MovedWhileAwayTest` is expected to fail.
 
 **Cost:** none.

@@ -38,17 +38,9 @@ final class MapConfirmation {
     this.calls = calls;
   }
 
-  /**
-   * Answers with the map as soon as most of them have it or a later one of the same history. The
-   * caller lacks it in any history, so it has no vote.
-   */
-  void confirm(ClusterMap map, DiskId caller, Callback<ClusterMap> done) {
-    List<Broker> serving =
-        map.serving().stream().filter(broker -> !broker.disk().equals(caller)).toList();
-    if (serving.isEmpty()) {
-      done.fail(TOO_FEW);
-      return;
-    }
+  /** Answers with the map as soon as most of them have it or a later one of the same history. */
+  void confirm(ClusterMap map, Callback<ClusterMap> done) {
+    List<Broker> serving = map.serving();
     var tally = new Tally(serving.size(), most -> complete(map, most, done));
     serving.forEach(broker -> ask(broker.disk(), map, tally::count));
   }

@@ -258,7 +258,7 @@ public final class StartupRollbackCheck {
           } else if (!map.uses(caller) && !witness.areMostWith(map, members::isUp)) {
             done.fail(MapConfirmation.TOO_FEW);
           } else if (request.ofAStranger() && (request.copied() || map.hasLeft(caller))) {
-            confirmation.confirm(map, caller, done);
+            confirmation.confirm(map, done);
           } else {
             done.ok(map);
           }

@@ -70,7 +70,7 @@ class MissedAfterReplacementsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 3})
   void copiedFilesOfABrokerThatWasDownWhenTheyJoinedTakeNoMap(int count) {
     List<SimBroker> missed = joinWhileTheFirstIsDown(count);
 

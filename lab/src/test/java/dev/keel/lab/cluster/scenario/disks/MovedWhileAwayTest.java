@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.simulator.World;
+import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 /** A stopped broker's files are moved. It then reaches only a broker that has joined since. */
 class MovedWhileAwayTest {
   @Test
+  @ExpectedToFail(bug = 336, with = "has the map")
   void itGetsTheMapThoughOneOfFourDisksIsLost() {
     var cluster = new SimCluster(new World(1), 3, 1, StorageSettings.SMALL);
     List<SimBroker> three = cluster.brokers();
@@ -27,6 +29,6 @@ class MovedWhileAwayTest {
     moved.start();
     cluster.runFor(ofSeconds(8));
 
-    assertThat(later.isOnTheRosterOf(moved)).isTrue();
+    assertThat(later.isOnTheRosterOf(moved)).as("has the map").isTrue();
   }
 }
