@@ -20,6 +20,7 @@
     <module>simulator</module>
     <module>storage</module>
     <module>microraft</module>
+    <module>raft</module>
     <module>broker</module>
     <module>client</module>
     <module>grpc-api</module>
@@ -62,6 +63,11 @@
       <dependency>
         <groupId>dev.keel</groupId>
         <artifactId>keel-storage</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.keel</groupId>
+        <artifactId>keel-raft</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
