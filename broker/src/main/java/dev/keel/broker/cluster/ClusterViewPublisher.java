@@ -59,7 +59,8 @@ final class ClusterViewPublisher {
     ClusterMap map = mapStore.current();
     if (cached == null && map != null) {
       cached =
-          new ClusterView(map, liveness.get(), members.leaders(), minorityDetector.inMinority());
+          new ClusterView(
+              map, liveness.get(), members.leaders(), minorityDetector.inMinority(), List.of());
     }
     return cached;
   }

@@ -491,6 +491,7 @@ public final class Membership {
         boot.value(),
         MemberState.Health.ALIVE,
         false,
-        BrokerCondition.HEALTHY);
+        BrokerCondition.HEALTHY,
+        null);
   }
 }

@@ -11,6 +11,7 @@ import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.MemberState;
 import dev.keel.protocol.cluster.MemberState.Health;
+import dev.keel.protocol.cluster.Tenure;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +23,7 @@ class MemberListTest {
   private static MemberState alive(long disk) {
     var broker = new Broker(new BrokerId("b" + disk), new DiskId(disk), new Address("h", 1));
     return new MemberState(
-        broker, new Boot(1), null, 1, Health.ALIVE, false, BrokerCondition.HEALTHY);
+        broker, new Boot(1), null, 1, Health.ALIVE, false, BrokerCondition.HEALTHY, Tenure.FIRST);
   }
 
   private void endRounds(int rounds) {

@@ -24,6 +24,7 @@ import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.MemberState;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.cluster.VnodeId;
@@ -162,7 +163,8 @@ final class MembershipNode {
                 true,
                 other.http(),
                 BrokerCondition.HEALTHY,
-                false)
+                false,
+                view().tenureOf(other.disk()))
             .equals(view().liveness().get(other.disk()));
   }
 
@@ -176,7 +178,8 @@ final class MembershipNode {
             0,
             MemberState.Health.ALIVE,
             false,
-            BrokerCondition.HEALTHY);
+            BrokerCondition.HEALTHY,
+            Tenure.FIRST);
     var hello =
         new ClusterRequest.Exchange(
             new GossipMessage(

@@ -15,6 +15,7 @@ import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.ReplicaSet;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cluster.Zone;
@@ -138,9 +139,16 @@ final class PlannerFixture {
       liveness.put(
           disk,
           new BrokerLiveness(
-              disk, new Boot(1), broker.address(), !down.contains(disk), null, condition, false));
+              disk,
+              new Boot(1),
+              broker.address(),
+              !down.contains(disk),
+              null,
+              condition,
+              false,
+              Tenure.FIRST));
     }
-    return new ClusterView(map, liveness, List.of(), inMinority);
+    return new ClusterView(map, liveness, List.of(), inMinority, List.of());
   }
 
   private Broker newBroker(@Nullable Zone zone) {

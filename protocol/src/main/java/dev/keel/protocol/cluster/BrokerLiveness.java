@@ -15,10 +15,11 @@ public record BrokerLiveness(
     boolean up,
     @Nullable Address http,
     BrokerCondition condition,
-    boolean suspected) {
+    boolean suspected,
+    Tenure tenure) {
   /** The same, but not marked as degraded. */
   public BrokerLiveness withoutDegraded() {
     return new BrokerLiveness(
-        disk, boot, address, up, http, condition.withDegraded(false), suspected);
+        disk, boot, address, up, http, condition.withDegraded(false), suspected, tenure);
   }
 }

@@ -8,19 +8,35 @@ import java.util.Optional;
  * One broker's view of the cluster: the agreed map, and the hints that gossip adds to it.
  *
  * @param inMinority whether that broker can reach fewer than half of the roster, itself included
+ * @param emptyDisks those that {@link #countsAsEmpty count as empty}
  */
 public record ClusterView(
     ClusterMap map,
     Map<DiskId, BrokerLiveness> liveness,
     List<LeaderHint> leaders,
-    boolean inMinority) {
+    boolean inMinority,
+    List<DiskId> emptyDisks) {
   public Optional<Address> addressOf(DiskId disk) {
     BrokerLiveness seen = liveness.get(disk);
     return seen != null ? Optional.of(seen.address()) : map.broker(disk).map(Broker::address);
   }
 
   public ClusterView withoutKafka() {
-    return new ClusterView(map.withoutKafka(), liveness, leaders, inMinority);
+    return new ClusterView(map.withoutKafka(), liveness, leaders, inMinority, emptyDisks);
+  }
+
+  /** Exact for the broker that serves by this view. For any other it is only what gossip heard. */
+  public Tenure tenureOf(DiskId disk) {
+    BrokerLiveness seen = liveness.get(disk);
+    return seen == null ? Tenure.FIRST : seen.tenure();
+  }
+
+  /**
+   * Whether a replica set that needs all of its replicas may take this one to have answered with
+   * nothing: an operator has given the disk up, or an empty broker stands in for it.
+   */
+  public boolean countsAsEmpty(DiskId disk) {
+    return emptyDisks.contains(disk);
   }
 
   public boolean isUp(DiskId disk) {

@@ -1,6 +1,7 @@
 package dev.keel.protocol.cluster;
 
 import dev.keel.protocol.Tag;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param incarnation raised only by the broker itself, to supersede all earlier gossip about it
  * @param initializing whether it has begun to initialize a cluster, which it may have finished
  *     unseen
+ * @param tenure null until the broker has settled it
  */
 public record MemberState(
     Broker broker,
@@ -18,7 +20,8 @@ public record MemberState(
     long incarnation,
     Health health,
     boolean initializing,
-    BrokerCondition condition) {
+    BrokerCondition condition,
+    @Nullable Tenure tenure) {
 
   /** Within one incarnation, a later constant supersedes an earlier one. */
   public enum Health {
@@ -50,22 +53,36 @@ public record MemberState(
   }
 
   public MemberState with(Health newHealth) {
-    return new MemberState(broker, boot, http, incarnation, newHealth, initializing, condition);
+    return new MemberState(
+        broker, boot, http, incarnation, newHealth, initializing, condition, tenure);
   }
 
   public MemberState withIncarnation(long newIncarnation, boolean nowInitializing) {
     return new MemberState(
-        broker, boot, http, newIncarnation, Health.ALIVE, nowInitializing, condition);
+        broker, boot, http, newIncarnation, Health.ALIVE, nowInitializing, condition, tenure);
   }
 
   /** The state by which a broker announces that its condition has changed. */
   public MemberState withCondition(BrokerCondition changed) {
     return new MemberState(
-        broker, boot, http, incarnation + 1, Health.ALIVE, initializing, changed);
+        broker, boot, http, incarnation + 1, Health.ALIVE, initializing, changed, tenure);
+  }
+
+  /** The state by which a broker announces the tenure in which it will serve. */
+  public MemberState withTenure(Tenure settled) {
+    return new MemberState(
+        broker, boot, http, incarnation + 1, Health.ALIVE, initializing, condition, settled);
   }
 
   public BrokerLiveness liveness() {
     return new BrokerLiveness(
-        disk(), boot, address(), isUp(), http, condition, health == Health.SUSPECT);
+        disk(),
+        boot,
+        address(),
+        isUp(),
+        http,
+        condition,
+        health == Health.SUSPECT,
+        Objects.requireNonNullElse(tenure, Tenure.FIRST));
   }
 }

@@ -1,11 +1,29 @@
 package dev.keel.protocol.cluster;
 
-/** An unbroken stretch of a disk's life, within which it has lost no flushed write. */
-public record Tenure(long value) {
+import java.util.random.RandomGenerator;
+
+/**
+ * A stretch of a disk's life in which it provably lost no flushed write. A replica counts in a
+ * majority only in the tenure that its replica set has admitted.
+ *
+ * @param value its high half counts, and its low half is random, as a restored disk repeats a count
+ */
+public record Tenure(long value) implements Comparable<Tenure> {
   /** That of a disk which has been unbroken since it was made. Every replica set admits it. */
   public static final Tenure FIRST = new Tenure(0);
 
+  /** A later tenure, which no copy of the disk has had. */
+  public Tenure next(RandomGenerator random) {
+    long count = (value >>> Integer.SIZE) + 1;
+    return new Tenure((count << Integer.SIZE) | Integer.toUnsignedLong(random.nextInt()));
+  }
+
   public boolean isAfter(Tenure other) {
     return value > other.value;
+  }
+
+  @Override
+  public int compareTo(Tenure other) {
+    return Long.compare(value, other.value);
   }
 }
