@@ -7,6 +7,7 @@ import dev.keel.lab.cluster.simulation.SeedReplay;
 import dev.keel.lab.cluster.simulation.SeedRunner;
 import dev.keel.lab.cluster.simulation.Simulation;
 import dev.keel.lab.cluster.simulation.SimulationReport;
+import dev.keel.protocol.Mark;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -131,6 +132,7 @@ final class SimulateCommand implements Callable<Integer> {
   private static String toText(SimulationReport report) {
     StringBuilder text = new StringBuilder();
     report.counts().forEach((name, count) -> text.append("%-45s %12d%n".formatted(name, count)));
+    report.unreachedMarks().forEach(mark -> text.append("No run reached %s%n".formatted(mark)));
     return text + summary(report);
   }
 
@@ -144,6 +146,7 @@ final class SimulateCommand implements Callable<Integer> {
         .map(SimulationReport.Breach::seed)
         .distinct()
         .forEach(top.putArray("failed_seeds")::add);
+    report.unreachedMarks().stream().map(Mark::name).forEach(top.putArray("unreached_marks")::add);
     report
         .counts()
         .forEach(

@@ -1,6 +1,7 @@
 package dev.keel.broker.topic.seal;
 
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.BootHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
@@ -87,6 +88,7 @@ final class SegmentFencing {
     if (held.end() >= end.end()) {
       onCopyComplete(end);
     } else if (completeCopies < majority()) {
+      Mark.SEAL_FILLS_A_SHORTER_COPY.reach();
       replicas.call(
           replica,
           new FillCopy(segment, end.end(), chosen.getKey()),

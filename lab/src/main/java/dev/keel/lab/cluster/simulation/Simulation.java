@@ -17,8 +17,10 @@ import dev.keel.lab.cluster.simulation.faults.SimNemesis;
 import dev.keel.lab.cluster.traffic.HostClients;
 import dev.keel.lab.cluster.traffic.RandomChoices;
 import dev.keel.lab.cluster.traffic.Traffic;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.topic.OrphanedTail;
+import dev.keel.simulator.ReachedMarks;
 import dev.keel.simulator.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,6 +67,7 @@ public final class Simulation {
   }
 
   public SimulationReport run() {
+    var marks = new ReachedMarks();
     try {
       runLog.note(scenario.toString());
       SimCluster cluster = newCluster();
@@ -72,6 +75,9 @@ public final class Simulation {
     } catch (RuntimeException | AssertionError e) {
       breaches.add(
           new SimulationReport.Breach(seed, minBrokers, String.valueOf(e.getMessage()), e));
+    }
+    for (Mark mark : Mark.values()) {
+      runLog.count(SimulationReport.MARKS, mark, marks.times(mark));
     }
     return new SimulationReport(1, world.now(), world.traceHash(), breaches, runLog.counts());
   }

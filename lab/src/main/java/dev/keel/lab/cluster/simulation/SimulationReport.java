@@ -1,5 +1,7 @@
 package dev.keel.lab.cluster.simulation;
 
+import dev.keel.lab.cluster.simulation.faults.RunLog;
+import dev.keel.protocol.Mark;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,6 +23,7 @@ public record SimulationReport(
     long traceHash,
     List<Breach> breaches,
     SortedMap<String, Long> counts) {
+  static final String MARKS = "marks";
   static final SimulationReport NONE =
       new SimulationReport(0, Duration.ZERO, 0, List.of(), Collections.emptySortedMap());
 
@@ -35,6 +38,13 @@ public record SimulationReport(
     public String toString() {
       return "Seed " + seed + ": " + evidence + "\n  Replay it with: " + replayCommand();
     }
+  }
+
+  /** The rare branches that none of the runs took. */
+  public List<Mark> unreachedMarks() {
+    return Stream.of(Mark.values())
+        .filter(mark -> counts.getOrDefault(RunLog.nameOf(MARKS, mark), 0L) == 0)
+        .toList();
   }
 
   SimulationReport plus(SimulationReport other) {

@@ -10,6 +10,7 @@ import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.ForwardedCalls;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.group.FetchClaim;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberRef;
@@ -30,6 +31,7 @@ import dev.keel.protocol.wire.DataRequest.Open;
 import dev.keel.protocol.wire.DataRequest.Replicate;
 import dev.keel.protocol.wire.DataRequest.Stop;
 import dev.keel.protocol.wire.VnodeRequest.ConfirmFetches;
+import dev.keel.simulator.testing.Reaches;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -117,6 +119,7 @@ class FencingRulesTest {
   }
 
   @Test
+  @Reaches(Mark.SEAL_FILLS_A_SHORTER_COPY)
   void aSealIsNotCommittedUntilAMajorityHoldsAllOfIt() {
     var topic = topicWhoseLeaderHoldsNoCopy();
     var placement = cluster.describe(topic).ranges().getFirst().placement();
