@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable slice of a byte array, so slicing and passing it on copy nothing. */
@@ -64,6 +65,14 @@ public final class Bytes {
 
   public String toUtf8() {
     return new String(array, offset, length, UTF_8);
+  }
+
+  /** Empty if the bytes are not UTF-8, where {@link #toUtf8} puts U+FFFD in their place. */
+  public Optional<String> asText() {
+    String text = toUtf8();
+    return text.indexOf(0xFFFD) < 0 || utf8(text).equals(this)
+        ? Optional.of(text)
+        : Optional.empty();
   }
 
   @Override

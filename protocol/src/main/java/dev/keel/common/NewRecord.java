@@ -1,41 +1,60 @@
 package dev.keel.common;
 
-import java.util.Collections;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import static java.util.Objects.requireNonNull;
 
-/** A record to publish. Records with the same key are read in the order of their acknowledgment. */
-public record NewRecord(Bytes key, Bytes value, Map<String, String> headers) {
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * A record to publish. Records with the same key are read in the order of their acknowledgment.
+ *
+ * @param headerList every header, in order
+ * @param tombstone whether the value is null, as opposed to empty. {@code value} is then empty
+ * @param eventTime the producer's own time, in milliseconds since 1970. Keel only carries it:
+ *     retention, lag and a start from a time go by the time of the append
+ */
+public record NewRecord(
+    Bytes key, Bytes value, List<Header> headerList, boolean tombstone, OptionalLong eventTime) {
   /** A header of a few bytes takes over a hundred in every reader. */
   public static final int MAX_HEADERS = 1000;
 
   public NewRecord {
-    if (headers.size() > MAX_HEADERS) {
+    requireNonNull(eventTime, "eventTime");
+    if (headerList.size() > MAX_HEADERS) {
       throw KeelException.refused(ErrorCode.TOO_LARGE, "A record may have at most 1,000 headers.");
     }
-    headers.forEach(
-        (name, text) -> {
-          if (hasLoneSurrogate(name) || hasLoneSurrogate(text)) {
-            throw KeelException.refused(
-                ErrorCode.BAD_REQUEST, "A header has half a surrogate pair: give it whole text.");
-          }
-        });
-    // The record is packed later and on another thread, when its sender may have reused the map.
-    headers =
-        headers.isEmpty() ? Map.of() : Collections.unmodifiableMap(new LinkedHashMap<>(headers));
+    if (tombstone && value.length() > 0) {
+      throw KeelException.refused(
+          ErrorCode.BAD_REQUEST, "A tombstone has no value: leave out one of the two.");
+    }
+    // The record is packed later and on another thread, when its sender may have reused the list.
+    headerList = List.copyOf(headerList);
+  }
+
+  public NewRecord(Bytes key, Bytes value, Map<String, String> headers) {
+    this(key, value, Header.listOf(headers), false, OptionalLong.empty());
   }
 
   public static NewRecord of(String key, String value) {
     return new NewRecord(Bytes.utf8(key), Bytes.utf8(value), Map.of());
   }
 
-  /** UTF-8 would turn it into a question mark. */
-  private static boolean hasLoneSurrogate(String text) {
-    for (int i = 0; i < text.length(); i += Character.charCount(text.codePointAt(i))) {
-      if (Character.getType(text.codePointAt(i)) == Character.SURROGATE) {
-        return true;
-      }
-    }
-    return false;
+  /** A record with a null value, which by convention says that its key is deleted. */
+  public static NewRecord tombstoneOf(Bytes key) {
+    return new NewRecord(key, Bytes.EMPTY, List.of(), true, OptionalLong.empty());
+  }
+
+  public NewRecord withHeaderList(List<Header> headers) {
+    return new NewRecord(key, value, headers, tombstone, eventTime);
+  }
+
+  public NewRecord withEventTime(long millis) {
+    return new NewRecord(key, value, headerList, tombstone, OptionalLong.of(millis));
+  }
+
+  /** The headers {@linkplain Header#textsOf as texts}. */
+  public Map<String, String> headers() {
+    return Header.textsOf(headerList);
   }
 }

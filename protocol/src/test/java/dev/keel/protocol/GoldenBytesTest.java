@@ -3,6 +3,7 @@ package dev.keel.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.common.Bytes;
+import dev.keel.common.Header;
 import dev.keel.common.NewRecord;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.keys.KeyRange;
@@ -11,6 +12,7 @@ import dev.keel.protocol.record.RecordPacker;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.TopicId;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +25,18 @@ class GoldenBytesTest {
 
     assertThat(HexFormat.of().formatHex(packer.finish().toArray()))
         .isEqualTo("016b" + "0401680178" + "8201" + "76".repeat(130));
+  }
+
+  @Test
+  void nullIsAZeroInTwoBytesAndAttributesFollowTheHeaders() {
+    var packer = new RecordPacker(0);
+    packer.add(
+        NewRecord.tombstoneOf(Bytes.utf8("k"))
+            .withHeaderList(List.of(new Header("h", null)))
+            .withEventTime(300));
+
+    assertThat(HexFormat.of().formatHex(packer.finish().toArray()))
+        .isEqualTo("016b" + "08" + "01688000" + "0301ac02" + "8000");
   }
 
   @Test

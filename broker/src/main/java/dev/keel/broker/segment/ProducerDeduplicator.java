@@ -131,7 +131,6 @@ final class ProducerDeduplicator {
             ErrorCode.TOO_LARGE,
             "A record may hold at most " + maxRecordBytes + " bytes: send a smaller one.");
       }
-      var unused = scanner.headers();
       hashes[i] = scanner.keyHash();
       require(keys.contains(hashes[i]));
     }

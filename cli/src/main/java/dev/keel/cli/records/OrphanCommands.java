@@ -16,7 +16,6 @@ import dev.keel.client.Receipt;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.common.Bytes;
-import dev.keel.common.NewRecord;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.OrphanedTail;
@@ -67,7 +66,7 @@ public final class OrphanCommands {
 
   @Command(
       description = {
-        "Publish orphaned records to their topic again, with their keys, values and headers.",
+        "Publish orphaned records to their topic again, as they were sent.",
         "It leaves out those that their producers have sent again.",
         "For a day, each is stored only once: you may repeat it, or name every tail of a segment."
       },
@@ -163,7 +162,7 @@ public final class OrphanCommands {
   private void print(RecordPrinter printer, List<ReadRecord> records) {
     if (!output.isJson() && !records.stream().allMatch(OrphanCommands::fitsALine)) {
       throw new CommandException(
-          "A record has a header, a line break or a tab that a line cannot hold: use --json, or keel orphans republish.");
+          "A record has a header, an event time, a null value, a line break or a tab that a line cannot hold: use --json, or keel orphans republish.");
     }
     if (!printer.print(records)) {
       throw new CommandException("Not all the orphaned records were written: export them again.");
@@ -171,7 +170,9 @@ public final class OrphanCommands {
   }
 
   private static boolean fitsALine(ReadRecord record) {
-    return record.headers().isEmpty()
+    return record.headerList().isEmpty()
+        && !record.tombstone()
+        && record.eventTime().isEmpty()
         && !holds(record.key(), '\t')
         && !holds(record.key(), '\n')
         && !holds(record.value(), '\n');
@@ -188,9 +189,7 @@ public final class OrphanCommands {
       if (!producer.hasRoom()) {
         producer.room().join();
       }
-      sent.add(
-          producer.send(
-              record.topic(), new NewRecord(record.key(), record.value(), record.headers())));
+      sent.add(producer.send(record.topic(), record.toNewRecord()));
     }
     sent.forEach(CompletableFuture::join);
   }

@@ -6,7 +6,6 @@ import dev.keel.client.RecordId;
 import dev.keel.client.Start;
 import dev.keel.common.Bytes;
 import dev.keel.common.KeelException;
-import dev.keel.common.NewRecord;
 import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.keys.KeyRange;
@@ -72,14 +71,11 @@ final class RecordFuzzer implements Fuzzer {
 
   private static void scan(Bytes packed) {
     for (RecordScanner scanner = new RecordScanner(packed); scanner.next(); ) {
-      var record = new NewRecord(scanner.key(), scanner.value(), scanner.headers());
+      var record = scanner.record();
       RecordPacker packer = new RecordPacker(0);
       packer.add(record);
       RecordScanner again = new RecordScanner(packer.finish());
-      if (!again.next()
-          || again.keyHash() != scanner.keyHash()
-          || !again.value().equals(scanner.value())
-          || !again.headers().equals(record.headers())) {
+      if (!again.next() || again.keyHash() != scanner.keyHash() || !again.record().equals(record)) {
         throw new AssertionError("A record changes when it is packed again: " + record);
       }
     }

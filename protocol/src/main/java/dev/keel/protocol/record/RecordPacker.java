@@ -1,15 +1,32 @@
 package dev.keel.protocol.record;
 
 import dev.keel.common.Bytes;
+import dev.keel.common.Header;
 import dev.keel.common.NewRecord;
 import java.util.Arrays;
-import java.util.Map;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Packs records one after another. Each is three fields (key, headers, value), and the headers are
- * fields too, name and text in turn. A field is its length, as a varint, and then its bytes.
+ * Packs records one after another.
+ *
+ * <pre>
+ * record     = field(key) field(metadata) field(value)
+ * metadata   = { field(name) field(value) } [ field(attributes) ]
+ * attributes = varint(flags), then the varints of each flag that is set, lowest flag first
+ * field(x)   = varint(length of x) x  |  0x80 0x00, which is null
+ * </pre>
+ *
+ * <p>The attributes are the one field of the metadata that has no partner. A record with none has
+ * no such field, and pays nothing for them. See journal/record-attributes.md.
  */
 public final class RecordPacker {
+  /** The flag of the event time, in milliseconds. */
+  static final long EVENT_TIME = 1;
+
+  /** A length of zero in two bytes, which no other field's length takes. */
+  private static final Bytes NULL_FIELD = Bytes.wrap(new byte[] {(byte) 0x80, 0});
+
   private byte[] packed;
   private int size;
 
@@ -17,17 +34,17 @@ public final class RecordPacker {
     packed = new byte[expectedBytes];
   }
 
-  /** What counts against the cluster's limit on a record's size. */
+  /** What counts against the cluster's limit on a record's size. Attributes do not. */
   public static long sizeOf(NewRecord record) {
     return (long) record.key().length()
         + record.value().length()
-        + packHeaders(record.headers()).length();
+        + (record.headerList().isEmpty() ? 0 : packHeaders(record.headerList()).size);
   }
 
   public void add(NewRecord record) {
     field(record.key());
-    field(packHeaders(record.headers()));
-    field(record.value());
+    field(packMetadata(record));
+    field(record.tombstone() ? null : record.value());
   }
 
   /** Adds records that are packed already. */
@@ -41,27 +58,45 @@ public final class RecordPacker {
     return Bytes.wrap(packed, 0, size);
   }
 
-  static Bytes packHeaders(Map<String, String> headers) {
-    if (headers.isEmpty()) {
+  private static Bytes packMetadata(NewRecord record) {
+    if (record.headerList().isEmpty() && record.eventTime().isEmpty()) {
       return Bytes.EMPTY;
     }
-    RecordPacker packer = new RecordPacker(64);
-    headers.forEach(
-        (name, text) -> {
-          packer.field(Bytes.utf8(name));
-          packer.field(Bytes.utf8(text));
-        });
-    return packer.finish();
+    RecordPacker metadata = packHeaders(record.headerList());
+    if (record.eventTime().isPresent()) {
+      RecordPacker attributes = new RecordPacker(16);
+      attributes.varint(EVENT_TIME);
+      attributes.varint(record.eventTime().getAsLong());
+      metadata.field(attributes.finish());
+    }
+    return metadata.finish();
   }
 
-  private void field(Bytes bytes) {
-    reserve(5);
-    int rest = bytes.length();
-    for (; rest >= 0x80; rest >>>= 7) {
+  private static RecordPacker packHeaders(List<Header> headers) {
+    RecordPacker packer = new RecordPacker(64);
+    for (Header header : headers) {
+      packer.field(Bytes.utf8(header.name()));
+      packer.field(header.value());
+    }
+    return packer;
+  }
+
+  private void field(@Nullable Bytes bytes) {
+    if (bytes == null) {
+      addPacked(NULL_FIELD);
+    } else {
+      varint(bytes.length());
+      addPacked(bytes);
+    }
+  }
+
+  private void varint(long value) {
+    reserve(1 + (Long.SIZE - 1 - Long.numberOfLeadingZeros(value | 1)) / 7);
+    long rest = value;
+    for (; rest >>> 7 != 0; rest >>>= 7) {
       packed[size++] = (byte) (rest | 0x80);
     }
     packed[size++] = (byte) rest;
-    addPacked(bytes);
   }
 
   private void reserve(int bytes) {

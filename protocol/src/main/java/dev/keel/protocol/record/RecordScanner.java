@@ -1,25 +1,28 @@
 package dev.keel.protocol.record;
 
 import dev.keel.common.Bytes;
-import dev.keel.common.ErrorCode;
+import dev.keel.common.Header;
 import dev.keel.common.KeelException;
 import dev.keel.common.NewRecord;
 import dev.keel.protocol.keys.KeyRange;
-import java.util.Collections;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
-/** Walks over records that {@link RecordPacker} packed, copying nothing. */
+/**
+ * Walks over records that {@link RecordPacker} packed, copying nothing. A record's metadata is
+ * parsed only by the methods that need it, which then throw as {@link #next} does.
+ */
 public final class RecordScanner {
-  private final Bytes packed;
+  private final FieldReader fields;
   private int start;
-  private int end;
   private Bytes key = Bytes.EMPTY;
-  private Bytes headers = Bytes.EMPTY;
+  private Bytes packedMetadata = Bytes.EMPTY;
+  private @Nullable RecordMetadata metadata;
   private Bytes value = Bytes.EMPTY;
 
   public RecordScanner(Bytes packed) {
-    this.packed = packed;
+    this.fields = new FieldReader(packed);
   }
 
   /**
@@ -28,13 +31,14 @@ public final class RecordScanner {
    * @throws KeelException if the bytes are not packed records
    */
   public boolean next() {
-    if (end == packed.length()) {
+    if (!fields.hasMore()) {
       return false;
     }
-    start = end;
-    key = field();
-    headers = field();
-    value = field();
+    start = fields.position();
+    key = fields.field();
+    packedMetadata = fields.field();
+    metadata = null;
+    value = fields.field();
     return true;
   }
 
@@ -50,25 +54,26 @@ public final class RecordScanner {
     return value;
   }
 
-  /** Unpacks this record's headers, with the same exception as {@link #next}. */
-  public Map<String, String> headers() {
-    if (headers.length() == 0) {
-      return Map.of();
-    }
-    Map<String, String> unpacked = new LinkedHashMap<>();
-    RecordScanner fields = new RecordScanner(headers);
-    for (int count = 1; fields.end < headers.length(); count++) {
-      if (count > NewRecord.MAX_HEADERS) {
-        throw KeelException.refused(ErrorCode.TOO_LARGE, "A record has too many headers.");
-      }
-      unpacked.put(fields.field().toUtf8(), fields.field().toUtf8());
-    }
-    return Collections.unmodifiableMap(unpacked);
+  public boolean tombstone() {
+    return fields.wasNull();
   }
 
-  /** The same as {@link RecordPacker#sizeOf}. */
+  public List<Header> headerList() {
+    return metadata().headerList();
+  }
+
+  public OptionalLong eventTime() {
+    return metadata().eventTime();
+  }
+
+  /** This record as it was sent. */
+  public NewRecord record() {
+    return new NewRecord(key, value, headerList(), tombstone(), eventTime());
+  }
+
+  /** The same as {@link RecordPacker#sizeOf}. It validates the metadata. */
   public int size() {
-    return key.length() + headers.length() + value.length();
+    return key.length() + metadata().packedHeaders().length() + value.length();
   }
 
   /** Where this record begins in the packed bytes. */
@@ -78,22 +83,16 @@ public final class RecordScanner {
 
   /** Where this record ends in the packed bytes. */
   public int end() {
-    return end;
+    return fields.position();
   }
 
-  private Bytes field() {
-    int length = 0;
-    for (int shift = 0; shift < 28 && end < packed.length(); shift += 7) {
-      byte part = packed.array()[packed.offset() + end++];
-      length |= (part & 0x7f) << shift;
-      if (part >= 0) {
-        if (length > packed.length() - end) {
-          break;
-        }
-        end += length;
-        return packed.slice(end - length, length);
-      }
+  private RecordMetadata metadata() {
+    if (packedMetadata.length() == 0) {
+      return RecordMetadata.NONE;
     }
-    throw KeelException.refused(ErrorCode.BAD_REQUEST, "The records are not packed properly.");
+    if (metadata == null) {
+      metadata = RecordMetadata.parse(packedMetadata);
+    }
+    return metadata;
   }
 }

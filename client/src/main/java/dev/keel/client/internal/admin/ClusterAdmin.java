@@ -528,7 +528,9 @@ public final class ClusterAdmin {
                 batch.timestampMillis(),
                 scanner.key(),
                 scanner.value(),
-                scanner.headers()));
+                scanner.headerList(),
+                scanner.tombstone(),
+                scanner.eventTime()));
       }
     }
     return records;

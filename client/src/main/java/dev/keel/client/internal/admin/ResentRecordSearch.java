@@ -3,8 +3,8 @@ package dev.keel.client.internal.admin;
 import dev.keel.client.ReadRecord;
 import dev.keel.client.RecordId;
 import dev.keel.client.internal.session.ClientSession;
-import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
+import dev.keel.common.NewRecord;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.Batch;
@@ -38,10 +38,9 @@ final class ResentRecordSearch {
   /** A named producer's successor may resend for as long as the name is remembered. */
   private static final long NAMED_SPAN_MILLIS = Duration.ofHours(26).toMillis();
 
-  private record Contents(
-      ProducerId producer, Bytes key, Bytes value, Map<String, String> headers) {
+  private record Contents(ProducerId producer, NewRecord record) {
     static Contents of(Batch batch, ReadRecord record) {
-      return new Contents(batch.sender(), record.key(), record.value(), record.headers());
+      return new Contents(batch.sender(), record.toNewRecord());
     }
   }
 

@@ -127,7 +127,7 @@ final class FetchBuffer {
       int count = 0;
       for (; fetchedBatch.remaining() > 0 && taken.size() < max && bytes < TAKE_BYTES; count++) {
         taken.add(fetchedBatch.take());
-        bytes += (long) HEADER_BYTES * taken.getLast().headers().size();
+        bytes += (long) HEADER_BYTES * taken.getLast().headerList().size();
       }
       bytes += count > 0 ? fetchedBatch.weight() : 0;
       fetchedBatch.fetcher().advanceTo(fetchedBatch.reached(), count > 0);

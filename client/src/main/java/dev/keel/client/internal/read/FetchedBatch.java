@@ -56,7 +56,9 @@ final class FetchedBatch {
         timestampMillis,
         scanner.key(),
         scanner.value(),
-        scanner.headers());
+        scanner.headerList(),
+        scanner.tombstone(),
+        scanner.eventTime());
   }
 
   /** Where the stream's keys stand after what has been taken. */

@@ -8,9 +8,12 @@ import dev.keel.client.ReadRecord;
 import dev.keel.client.Receipt;
 import dev.keel.client.SubscribeOptions;
 import dev.keel.common.ErrorCode;
+import dev.keel.common.Header;
 import dev.keel.common.KeelException;
 import dev.keel.common.NewRecord;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,19 +24,22 @@ public record DeadLetterSender(
 
   CompletableFuture<Receipt> send(ReadRecord record, Throwable thrown) {
     String error = describe(thrown);
-    Map<String, String> headers = new LinkedHashMap<>(record.headers());
-    headers.put("keel-topic", record.topic());
-    headers.put("keel-id", record.id().toString());
-    headers.put("keel-group", group);
+    Map<String, String> reasons = new LinkedHashMap<>();
+    reasons.put("keel-topic", record.topic());
+    reasons.put("keel-id", record.id().toString());
+    reasons.put("keel-group", group);
     String cut = error.substring(0, Math.min(error.length(), MAX_ERROR_CHARS));
     // Encoding replaces half a surrogate pair, which a header may not have.
-    headers.put("keel-error", new String(cut.getBytes(UTF_8), UTF_8));
+    reasons.put("keel-error", new String(cut.getBytes(UTF_8), UTF_8));
+    List<Header> headers = new ArrayList<>(record.headerList());
+    headers.removeIf(header -> reasons.containsKey(header.name()));
+    headers.addAll(Header.listOf(reasons));
     // A record at the size limit has no room for more headers, and must not be stuck for that.
-    return send(record, headers.size() <= NewRecord.MAX_HEADERS ? headers : record.headers())
+    return send(record, headers.size() <= NewRecord.MAX_HEADERS ? headers : record.headerList())
         .exceptionallyCompose(
             failure ->
                 failure instanceof KeelException keel && keel.code() == ErrorCode.TOO_LARGE
-                    ? send(record, record.headers())
+                    ? send(record, record.headerList())
                     : CompletableFuture.failedFuture(failure));
   }
 
@@ -46,7 +52,7 @@ public record DeadLetterSender(
     }
   }
 
-  private CompletableFuture<Receipt> send(ReadRecord record, Map<String, String> headers) {
-    return producer.send(policy.topic(), new NewRecord(record.key(), record.value(), headers));
+  private CompletableFuture<Receipt> send(ReadRecord record, List<Header> headers) {
+    return producer.send(policy.topic(), record.toNewRecord().withHeaderList(headers));
   }
 }

@@ -1,8 +1,8 @@
 package dev.keel.client.internal.subscribe;
 
 import dev.keel.client.ReadRecord;
+import dev.keel.common.Header;
 import java.time.Duration;
-import java.util.Map;
 
 /**
  * Limits how many records a subscription has polled and not handled. A rebalance waits until they
@@ -51,8 +51,8 @@ final class PrefetchWindow {
 
   private static long sizeOf(ReadRecord record) {
     long size = (long) record.key().length() + record.value().length();
-    for (Map.Entry<String, String> header : record.headers().entrySet()) {
-      size += (long) header.getKey().length() + header.getValue().length();
+    for (Header header : record.headerList()) {
+      size += header.length();
     }
     return size;
   }

@@ -1,7 +1,6 @@
 package dev.keel.lab.cluster.traffic;
 
 import dev.keel.common.Done;
-import dev.keel.common.NewRecord;
 import dev.keel.lab.checker.AppRecord;
 import dev.keel.lab.checker.Operation;
 import dev.keel.lab.checker.recording.HistoryRecorder;
@@ -52,9 +51,7 @@ final class StaleTokenStream {
   private void take(Notice.Deliver delivery) {
     for (RecordRun run : delivery.runs()) {
       for (RecordScanner scanner = new RecordScanner(run.packedRecords()); scanner.next(); ) {
-        events.add(
-            recorder.eventOf(
-                topic.value(), new NewRecord(scanner.key(), scanner.value(), scanner.headers())));
+        events.add(recorder.eventOf(topic.value(), scanner.record()));
       }
     }
     if (!served) {
