@@ -121,6 +121,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Testing and measuring
 
 - [Simulator](simulator.md): disk calls block, and a crash can fall between any two.
+- [Marks](marks.md): a test of a race proves that it reached its branch.
 - [Test time](test-time.md): process tests run five at a time, the longest first; what JDK 21 and 2 cores showed.
 - [Aiming faults](aiming-faults.md): faults are triggered by messages on the wire, with no hooks in the broker.
 - [Mutation testing](mutation-testing.md): each safety rule was removed in turn, to see a test fail.

@@ -17,6 +17,7 @@ import dev.keel.broker.liveness.health.HealthMonitor;
 import dev.keel.broker.monitoring.BrokerMetrics;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.BrokerCondition;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
@@ -288,6 +289,7 @@ public final class BrokerNode {
       if (!damage.isCertain()) {
         throw damage;
       }
+      Mark.START_FINDS_ITS_DISK_DAMAGED.reach();
       directory.quarantine(requireNonNull(damage.getMessage()));
       throw new DiskQuarantinedException(damage);
     }

@@ -3,10 +3,12 @@ package dev.keel.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.common.Bytes;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.runtime.Disk;
 import dev.keel.simulator.Drive;
+import dev.keel.simulator.testing.Reaches;
 import dev.keel.storage.format.FileKind;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +34,7 @@ class CrashTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  @Reaches(inSomeCase = Mark.REPLAY_MEETS_A_TORN_UNIT)
   void whatWasFlushedSurvivesAndTheRestIsAPrefixOfWholeTurns(long seed) {
     var fixture = new StorageFixture(seed);
     liveAndCrash(fixture, new SegmentWorkload(fixture, 100), () -> {});
@@ -39,6 +42,7 @@ class CrashTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  @Reaches(inSomeCase = Mark.REPLAY_MEETS_A_TORN_UNIT)
   void theSameHoldsWhileOthersFillTheDevice(long seed) {
     var fixture = new StorageFixture(seed).reserving();
     liveAndCrash(fixture, new SegmentWorkload(fixture, 100), () -> othersFillTheDevice(fixture));
@@ -46,6 +50,7 @@ class CrashTest {
 
   @ParameterizedTest
   @MethodSource("someSeeds")
+  @Reaches(inSomeCase = Mark.REPLAY_MEETS_A_TORN_UNIT)
   void theSameHoldsForAFirehoseWhoseBatchesStayInTheJournalsFiles(long seed) {
     var fixture = new StorageFixture(seed).reserving();
     liveAndCrash(
@@ -56,6 +61,7 @@ class CrashTest {
 
   @ParameterizedTest
   @MethodSource("someSeeds")
+  @Reaches(inSomeCase = Mark.REPLAY_MEETS_A_TORN_UNIT)
   void theSameHoldsWhenWritesAreWidenedToWholeBlocks(long seed) {
     var fixture = new StorageFixture(seed).reserving().through(PaddingDisk::new);
     var traffic = new SegmentWorkload(fixture, seed % 3 == 0 ? 100 : 3);

@@ -1,6 +1,7 @@
 package dev.keel.broker.delivery;
 
 import dev.keel.broker.segment.DataLoopStalls;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.runtime.Loop;
 import java.util.HashMap;
@@ -45,6 +46,7 @@ final class Permits {
 
     /** Grants nothing if the group's permits were revoked after the request. */
     void grant() {
+      Mark.REVOCATION_OVERTAKES_A_GRANT.reachIf(requestedAt != groupPermits.revocations);
       grantedAt = requestedAt;
     }
 

@@ -5,6 +5,7 @@ import dev.keel.broker.group.state.MissedHeartbeatRecord;
 import dev.keel.broker.group.state.MissedHeartbeatTable;
 import dev.keel.common.Done;
 import dev.keel.common.Outcome;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.result.Callback;
 import java.util.ArrayList;
@@ -51,6 +52,7 @@ final class ReplicatedSessionTimeouts {
    */
   void clearMissedHeartbeats(MemberRef memberRef, Callback<?> request, Runnable next) {
     if (table.lastHeard().containsKey(memberRef) || recording.contains(memberRef)) {
+      Mark.MEMBER_ENDS_A_RECORDED_SILENCE.reach();
       propose(
           new MissedHeartbeatRecord.Heard(memberRef),
           Callback.of(

@@ -4,6 +4,7 @@ import dev.keel.broker.group.state.Group;
 import dev.keel.broker.group.state.GroupStateMachine;
 import dev.keel.broker.group.state.MissedHeartbeatRecord;
 import dev.keel.broker.group.state.MissedHeartbeatTable;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Member;
@@ -70,6 +71,7 @@ final class SessionTimeouts {
     this.table = groups.missedHeartbeats();
     this.firstTick = table.tick();
     this.now = firstTick;
+    Mark.COORDINATOR_INHERITS_A_SILENCE.reachIf(!table.lastHeard().isEmpty());
     groups.all().forEach(this::update);
     entries.forEach(
         (memberRef, entry) -> {

@@ -1,6 +1,7 @@
 package dev.keel.broker.liveness;
 
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterMap;
@@ -140,6 +141,7 @@ public final class QuorumGate implements QuorumCheck {
       if (succeeded) {
         end(held, true);
       } else if (over && last) {
+        Mark.ECHO_ROUND_FINDS_NO_QUORUM.reach();
         refusedRounds++;
         pause(PAUSE_AFTER_REFUSAL);
         end(held, false);

@@ -7,6 +7,7 @@ import dev.keel.broker.cluster.Membership;
 import dev.keel.broker.cluster.map.ClusterMapStore;
 import dev.keel.broker.liveness.gossip.TimedCalls;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.access.AccessList;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Broker;
@@ -88,6 +89,8 @@ public final class RootRecovery {
     for (RootRemains answer : answers) {
       era = answer.era().isAfter(era) ? answer.era() : era;
     }
+    Mark.ROOT_RECOVERY_FOLLOWS_AN_UNFINISHED_ONE.reachIf(
+        answers.stream().anyMatch(RootRemains::unfinished));
     Era next = era.next();
     Result<RecoveredMap> draft = RecoveredMap.of(view(), membership.self().disk(), answers, next);
     if (!request.acceptLoss() || draft instanceof Result.Failed) {

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Vnode;
@@ -281,6 +282,7 @@ public final class CopyAuditor {
             undecided.add(segment);
           } else if (store.end(segment) == end) {
             writers.abandon(segment);
+            Mark.AUDIT_DISCARDS_A_COPY.reach();
             store.discard(segment);
           }
         });

@@ -3,6 +3,7 @@ package dev.keel.broker.segment;
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.record.BatchFlags;
 import dev.keel.protocol.record.RecordPacker;
@@ -159,6 +160,7 @@ final class ProducerDeduplicator {
         packer.addPacked(packed.slice(scanner.start(), scanner.end() - scanner.start()));
         lastFresh = sequences[i];
       } else {
+        Mark.WRITER_DROPS_A_DUPLICATE.reach();
         duplicates.add(sequences[i]);
       }
     }

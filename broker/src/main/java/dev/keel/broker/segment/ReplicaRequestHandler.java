@@ -2,6 +2,7 @@ package dev.keel.broker.segment;
 
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.BootHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
@@ -78,6 +79,7 @@ public final class ReplicaRequestHandler {
           || !copyFetcher.extend(
               append.segment(), append.start(), append.batches(), append.descriptor())) {
         deletionCheck.onWanted(append.segment());
+        Mark.FENCED_FOLLOWER_REFUSES_AN_APPEND.reachIf(fenced);
         rejections.put(
             i,
             new Replicate.Rejection(fenced, Math.max(append.start(), store.end(append.segment()))));
@@ -106,6 +108,7 @@ public final class ReplicaRequestHandler {
     fence(segment.id());
     OptionalLong damagedEnd = store.damagedEnd(segment.id());
     if (damagedEnd.isPresent()) {
+      Mark.FENCE_FINDS_A_DAMAGED_COPY.reach();
       backfill.prioritize(target(segment, damagedEnd.getAsLong(), segment.placement().replicas()));
       done.refuse(ErrorCode.UNAVAILABLE, "This broker's copy of the segment is being mended.");
     } else {

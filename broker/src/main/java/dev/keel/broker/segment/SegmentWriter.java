@@ -7,6 +7,7 @@ import dev.keel.common.ErrorCode;
 import dev.keel.common.Outcome;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.Invariant;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.result.Callback;
@@ -175,6 +176,7 @@ final class SegmentWriter implements SegmentTail {
         || bytes > MAX_BYTES_TO_REPLACE_FOLLOWER
         || quorum.flushedLocally() < committed
         || !quorum.canDrop(disk, committed)) {
+      Mark.WRITER_KEEPS_A_NEEDED_FOLLOWER.reach();
       done.refuse(ErrorCode.CONFLICT, "The segment cannot do without that follower.");
     } else {
       quorum.drop(disk);
@@ -206,6 +208,7 @@ final class SegmentWriter implements SegmentTail {
     context.store().fence(segment.id());
     close();
     while (!pendingAcks.isEmpty()) {
+      Mark.WRITER_ABANDONS_A_PENDING_REQUEST.reach();
       completeAck(
           pendingAcks.removeFirst(), Result.failed(NOT_WRITER.withOutcome(Outcome.UNKNOWN)));
     }

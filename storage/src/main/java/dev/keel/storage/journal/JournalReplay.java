@@ -2,6 +2,7 @@ package dev.keel.storage.journal;
 
 import static dev.keel.protocol.Invariant.check;
 
+import dev.keel.protocol.Mark;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
 import dev.keel.storage.format.ChunkReader;
@@ -95,6 +96,7 @@ public final class JournalReplay {
       ByteBuffer rest = window.from(offset + JournalUnitHeader.BYTES, header.bodyBytes());
       ByteBuffer body = ChunkReader.find(rest, 0, header.bodyBytes()).orElse(null);
       if (body == null || body.getLong() != JournalUnitHeader.bodySalt(salt)) {
+        Mark.REPLAY_MEETS_A_TORN_UNIT.reach();
         return offset;
       }
       check(header.number() == nextUnit, "no unit is in the journal twice");

@@ -1,5 +1,6 @@
 package dev.keel.storage.space;
 
+import dev.keel.protocol.Mark;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
@@ -38,7 +39,9 @@ public final class SortingReserve {
       peakBytes.set(bytes);
       holder.grow().run();
     }
-    return bytes <= holder.heldBytes().getAsLong();
+    boolean held = bytes <= holder.heldBytes().getAsLong();
+    Mark.APPEND_WAITS_FOR_THE_SORTING_RESERVE.reachIf(!held);
+    return held;
   }
 
   void holdIn(LongSupplier heldBytes, Runnable grow) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.Coverage;
@@ -187,6 +188,7 @@ public record Group(
   /** Refuses a new member that the group cannot take. */
   public Result<Done> canAdmit(GroupChange.Admit admit) {
     if (newestDeparted.isAfter(admit.seen())) {
+      Mark.JOIN_COMES_AFTER_A_DEPARTURE.reach();
       return Result.refused(
           ErrorCode.STALE_GENERATION, "A member has come and gone since this join was sent.");
     }

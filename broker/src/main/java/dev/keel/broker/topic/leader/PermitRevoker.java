@@ -6,6 +6,7 @@ import dev.keel.broker.topic.seal.SegmentSealer;
 import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.common.Done;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.result.Callback;
@@ -98,6 +99,7 @@ final class PermitRevoker {
     if (isSealedOrFenced(topic, range)) {
       done.ok(Done.DONE);
     } else {
+      Mark.REVOCATION_SEALS_OUT_A_WRITER.reach();
       sealer.roll(
           topic,
           range,

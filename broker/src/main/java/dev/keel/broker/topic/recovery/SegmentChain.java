@@ -8,6 +8,7 @@ import dev.keel.broker.topic.state.RecoveryStep.Finding;
 import dev.keel.broker.topic.state.SealedSegment;
 import dev.keel.broker.topic.state.SegmentPage;
 import dev.keel.broker.topic.state.Topic;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
@@ -230,6 +231,7 @@ final class SegmentChain {
       // The survivor's seal recorded the longer copies, and it has any verdict on them.
       return relocate(sealed, found);
     } else if (end > segment.start()) {
+      Mark.RECOVERY_FINDS_AN_UNKNOWN_SEGMENT.reachIf(sealed == null);
       Finding.Sealed kept = found.sealedAt(end);
       result.add(kept);
       keep(extentOf(kept.segment()));
@@ -307,6 +309,7 @@ final class SegmentChain {
   }
 
   private List<Finding> missing(Predecessor segment, long from) {
+    Mark.RECOVERY_FINDS_RECORDS_MISSING.reach();
     SegmentId id = idOf(segment.number());
     follow(segment);
     List<Finding> result = new ArrayList<>(tails(id, from, copies.absent()));

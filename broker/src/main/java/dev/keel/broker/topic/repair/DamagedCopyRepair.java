@@ -8,6 +8,7 @@ import dev.keel.broker.topic.seal.SegmentSealer;
 import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.SealedSegment;
 import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.SegmentId;
@@ -79,6 +80,7 @@ public final class DamagedCopyRepair {
 
   private void markIncomplete(DiskId replica, List<SegmentId> segments) {
     if (!segments.isEmpty()) {
+      Mark.DAMAGED_SEALED_COPY_IS_REFILLED.reach();
       context
           .leadership()
           .propose(

@@ -9,6 +9,7 @@ import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.wire.DataRequest.DropFollower;
@@ -65,6 +66,7 @@ public final class FollowerReplacement {
     Topic topic = context.topics().find(request.segment().topic());
     ActiveRange range = topic == null ? null : topic.rangeOf(request.segment()).orElse(null);
     if (topic == null || range == null || range.sealing() != null) {
+      Mark.REPLACEMENT_COMES_AFTER_A_SEAL.reach();
       done.refuse(ErrorCode.CONFLICT, "The segment has ended.");
     } else if (range.formerFollowers().contains(request.dropped())) {
       done.ok(range.placement());

@@ -8,6 +8,7 @@ import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.Bytes;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.BootHistory;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterView;
@@ -164,8 +165,10 @@ public final class OrphanAudit {
                 Gather.values(
                     tail.witnesses().stream().map(witnesses::indexOf).map(results::get).toList());
             if (tail.isRevived() || examined.contains(Witness.IN_DOUBT)) {
+              Mark.TAIL_IS_ORPHANED.reach();
               orphaned.put(tail.segment(), requireNonNull(ends.get(tail.segment())));
             } else if (examined.size() == tail.witnesses().size()) {
+              Mark.TAIL_IS_DISMISSED.reach();
               harmless.add(tail.segment());
             }
           }

@@ -3,6 +3,7 @@ package dev.keel.broker.topic.seal;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterMap.FormerDisk;
@@ -60,6 +61,7 @@ final class LostWriterFence {
     if (knows && --needed == 0) {
       done.ok(Done.DONE);
     } else if (!knows && --failuresToSpare == -1) {
+      Mark.REVIVAL_WAITS_FOR_THE_ROSTER.reach();
       done.refuse(ErrorCode.UNAVAILABLE, "Too few brokers know that the range's writer is lost.");
     }
   }

@@ -10,6 +10,7 @@ import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.Outcome;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Gather;
@@ -52,6 +53,7 @@ public final class OfflineRangeRevival {
   static void longestSurvivingCopy(
       TopicContext context, ActiveRange range, Callback<SegmentEnd> done) {
     if (range.survivors(context.map()).isEmpty()) {
+      Mark.REVIVAL_HAS_NO_REPLICA_TO_FENCE.reach();
       LostWriterFence.confirm(
           context,
           range.writer(),
@@ -64,6 +66,7 @@ public final class OfflineRangeRevival {
   /** Fences every copy that is not lost, those of former followers too, and takes the longest. */
   private static void fenceSurvivors(
       TopicContext context, ActiveRange range, Callback<SegmentEnd> done) {
+    Mark.REVIVAL_ENDS_A_SEGMENT.reach();
     List<DiskId> survivors = range.replicas().stream().filter(context.map()::isServing).toList();
     Gather.<DiskId, Fence.Fenced>all(
         survivors,

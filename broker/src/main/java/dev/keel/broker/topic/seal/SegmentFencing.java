@@ -127,6 +127,7 @@ final class SegmentFencing {
    * longest of those is on a majority already.
    */
   private void endWithoutCopying(List<Fence.Fenced> all) {
+    Mark.SEAL_ENDS_WITHOUT_COPYING.reach();
     List<Fence.Fenced> shortest =
         all.stream()
             .sorted(Comparator.comparingLong(fenced -> fenced.copy().end()))

@@ -11,6 +11,7 @@ import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.Outcome;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
@@ -155,6 +156,7 @@ public final class SegmentSealer {
               switch (result) {
                 case Result.Ok<Done> begun -> {
                   waiters.await(sealJob.ids().getFirst(), RequestWaits.SEAL, changed);
+                  Mark.FOLLOWERS_CHANGE_AS_A_SEAL_BEGINS.reachIf(sealJob.hasOldFollowers());
                   // The followers are fixed only once BeginSeal has committed.
                   findEnds(new SealJob(sealJob.topic, sealJob.plan, sealJob.reason), 0);
                 }
@@ -185,6 +187,7 @@ public final class SegmentSealer {
 
   /** An offline range must not hold up the buddy that it was being merged with. */
   private void retry(SealJob sealJob, int failures) {
+    Mark.SEAL_IS_RETRIED.reach();
     if (resigned
         || !sealJob.isMerge()
         || sealJob.ranges.stream().noneMatch(range -> range.isOffline(context.map()))) {
@@ -283,6 +286,7 @@ public final class SegmentSealer {
   }
 
   private void onSealCommitted(SealJob sealJob) {
+    Mark.NEXT_LEADER_FINISHES_A_SEAL.reachIf(sealJob.reason == SealReason.RESUMED);
     long nanos = context.loop().nanoTime() - sealJob.beganNanos;
     for (ActiveRange range : sealJob.ranges) {
       context.events().sealed(sealJob.topic.name(), range.segment(), sealJob.reason, nanos);
@@ -305,6 +309,12 @@ public final class SegmentSealer {
       this.topic = topic;
       this.plan = plan;
       this.ranges = topic.rangesOver(plan.keys().from(), plan.keys().to());
+    }
+
+    boolean hasOldFollowers() {
+      return ranges.stream()
+          .anyMatch(
+              range -> !range.placement().equals(topic.rangeAt(range.keys().from()).placement()));
     }
 
     boolean isMerge() {

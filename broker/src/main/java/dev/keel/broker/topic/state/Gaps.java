@@ -3,6 +3,7 @@ package dev.keel.broker.topic.state;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
@@ -134,6 +135,7 @@ public final class Gaps {
     }
     StepFunction gapEnds = skippedFloor == null ? endsReachedBy(cursor) : StepFunction.NONE;
     if (haveLostRecordBetween(cursor, gapEnds)) {
+      Mark.READER_MEETS_LOST_RECORDS.reach();
       return Failure.refused(
           ErrorCode.CURSOR_EXPIRED,
           "The next records of '"
@@ -142,6 +144,7 @@ public final class Gaps {
               + hint);
     }
     if (floor.isAbove(cursor) || !gapEnds.isEmpty()) {
+      Mark.READER_MEETS_A_POSSIBLE_GAP.reach();
       return Failure.refused(
           ErrorCode.POSSIBLE_GAP,
           "The cursor may have missed records of '"

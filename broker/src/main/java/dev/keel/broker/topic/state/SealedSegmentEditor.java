@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import dev.keel.common.Done;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Segment;
@@ -87,6 +88,7 @@ final class SealedSegmentEditor {
   }
 
   Result<Done> cut(TopicCommand.CutSegments cut) {
+    Mark.SEALED_SEGMENT_IS_CUT.reach();
     Topic topic = topics.find(cut.topic());
     if (topic != null) {
       topic

@@ -4,6 +4,7 @@ import dev.keel.client.internal.read.PollDispatcher;
 import dev.keel.client.internal.session.ClientSession;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Ring;
@@ -250,6 +251,7 @@ final class MemberSession {
   private void applyAssignment(Assignment answer) {
     checkVnode(answer);
     Assignment old = assignment;
+    Mark.MEMBER_IGNORES_A_LATE_ASSIGNMENT.reachIf(old.token().isAfter(answer.token()));
     Assignment next = old.token().isAfter(answer.token()) ? old : answer;
     assignment = next;
     issuer = DecodedCursor.Issuer.of(memberRef, next.token().generation());

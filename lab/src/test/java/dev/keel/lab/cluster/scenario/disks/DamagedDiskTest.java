@@ -10,6 +10,7 @@ import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Segment;
@@ -19,6 +20,7 @@ import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.DataRequest.Replicate;
 import dev.keel.simulator.Drive;
 import dev.keel.simulator.Machine;
+import dev.keel.simulator.testing.Reaches;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -43,6 +45,7 @@ class DamagedDiskTest {
   private final List<SimBroker> followers = cluster.othersThan(writer);
 
   @Test
+  @Reaches(Mark.DAMAGED_SEALED_COPY_IS_REFILLED)
   void theScrubRepairsASealedSegmentThatNobodyReads() {
     publish();
     seal();
@@ -54,6 +57,7 @@ class DamagedDiskTest {
   }
 
   @Test
+  @Reaches(Mark.DAMAGED_SEALED_COPY_IS_REFILLED)
   void aDamagedCopyCountsAsMissingUntilItIsRepaired() {
     publish();
     seal();
@@ -70,6 +74,7 @@ class DamagedDiskTest {
   }
 
   @Test
+  @Reaches(Mark.DAMAGED_SEALED_COPY_IS_REFILLED)
   void aReaderOfASealedSegmentGoesRoundDamageInEveryReplica() {
     publish();
     seal();
@@ -82,6 +87,7 @@ class DamagedDiskTest {
   }
 
   @Test
+  @Reaches(Mark.FENCE_FINDS_A_DAMAGED_COPY)
   void aReaderOfAnActiveSegmentGoesRoundDamageAtItsWriter() {
     publish();
 
@@ -105,6 +111,7 @@ class DamagedDiskTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
+  @Reaches(inSomeCase = {Mark.FENCE_FINDS_A_DAMAGED_COPY, Mark.DAMAGED_SEALED_COPY_IS_REFILLED})
   void twoReplicasDamagedInDifferentPlacesLoseNothingThoughTheThirdIsGone(boolean isSealed) {
     publish();
     if (isSealed) {
@@ -124,6 +131,7 @@ class DamagedDiskTest {
   }
 
   @Test
+  @Reaches(Mark.FENCE_FINDS_A_DAMAGED_COPY)
   void aDamagedCopyGivesNoLengthSoALaggardCannotEndTheSegmentEarly() {
     SimBroker laggard = followers.get(0);
     SimBroker damaged = followers.get(1);
@@ -142,6 +150,7 @@ class DamagedDiskTest {
   }
 
   @Test
+  @Reaches(Mark.FENCE_FINDS_A_DAMAGED_COPY)
   void aDamagedCopyKeepsWhatNoOtherReplicaStillHas() {
     SimBroker laggard = followers.get(0);
     SimBroker damaged = followers.get(1);

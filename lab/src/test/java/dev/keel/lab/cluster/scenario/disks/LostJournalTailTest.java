@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.Mark;
 import dev.keel.simulator.Drive;
+import dev.keel.simulator.testing.Reaches;
 import dev.keel.storage.StorageSettings;
 import dev.keel.storage.format.FileKind;
 import java.time.Duration;
@@ -15,6 +17,7 @@ class LostJournalTailTest {
   private final SimCluster cluster = new SimCluster(3, 3, StorageSettings.DEFAULT);
 
   @Test
+  @Reaches(Mark.START_FINDS_ITS_DISK_DAMAGED)
   void anAcknowledgedRecordSurvivesATruncatedJournalWhileItsOtherCopyIsAway() {
     cluster.createTopic("arrivals");
     SimBroker writer = cluster.writerOf("arrivals");

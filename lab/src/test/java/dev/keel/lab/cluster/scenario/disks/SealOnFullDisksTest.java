@@ -8,8 +8,10 @@ import dev.keel.lab.cluster.harness.Incompressible;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.simulator.Drive;
+import dev.keel.simulator.testing.Reaches;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +24,7 @@ class SealOnFullDisksTest {
 
   @ParameterizedTest(name = "seed {0}, a follower behind: {1}")
   @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+  @Reaches(Mark.SEAL_ENDS_WITHOUT_COPYING)
   void theSealKeepsWhatWasAcknowledgedAndTheTopicCanBeDeleted(long seed, boolean behind) {
     SimCluster cluster = new SimCluster(seed);
     Segment segment = cluster.createTopic(TOPIC).ranges().getFirst();
@@ -60,6 +63,7 @@ class SealOnFullDisksTest {
   /** The two that answer cannot know whether the third had the batch, and here it had. */
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {1, 2, 3})
+  @Reaches(Mark.SEAL_IS_RETRIED)
   void withOneReplicaAwayTheSealWaitsAndCutsNothingOff(long seed) {
     SimCluster cluster = new SimCluster(seed);
     cluster.createTopic(TOPIC);

@@ -10,8 +10,10 @@ import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.ResponseWatcher;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.wire.GroupRequest;
+import dev.keel.simulator.testing.Reaches;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -22,12 +24,13 @@ import org.junit.jupiter.api.Test;
 @SuppressWarnings("FutureReturnValueIgnored") // A held answer is a future of a future.
 class LateAssignmentTest {
   /** Too short for the client to give the connection up. */
-  private static final Duration A_WHILE = Duration.ofMillis(700);
+  private static final Duration A_WHILE = Duration.ofMillis(250);
 
   private final SimCluster cluster = new SimCluster(1, 3, StorageSettings.DEFAULT);
   private final SimClient client = cluster.newClient();
 
   @Test
+  @Reaches(Mark.MEMBER_IGNORES_A_LATE_ASSIGNMENT)
   void itsTermDoesNotGoBack() {
     cluster.createTopic("arrivals");
     SimBroker writer = cluster.writerOf("arrivals");

@@ -10,10 +10,12 @@ import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberRef;
+import dev.keel.simulator.testing.Reaches;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,6 +53,7 @@ class SessionTimeoutTest {
     "900, 6",
     "10000, 8"
   })
+  @Reaches(Mark.COORDINATOR_INHERITS_A_SILENCE)
   void aPausedCoordinatorDoesNotGiveADeadMemberItsTimeoutAgain(int afterMillis, int pauseSeconds) {
     SimBroker coordinator = cluster.coordinatorOf("billing");
     cluster.runFor(Duration.ofMillis(afterMillis));
@@ -63,6 +66,7 @@ class SessionTimeoutTest {
   }
 
   @Test
+  @Reaches(Mark.COORDINATOR_INHERITS_A_SILENCE)
   void norDoesTheHandoverThatFollowsWheneverItComes() {
     for (int pauseMillis = 7_000; pauseMillis <= 8_500; pauseMillis += 100) {
       SimBroker coordinator = cluster.coordinatorOf("billing");
@@ -79,6 +83,7 @@ class SessionTimeoutTest {
   }
 
   @Test
+  @Reaches(Mark.COORDINATOR_INHERITS_A_SILENCE)
   void aHeartbeatThatIsSentInTimeToAPausedCoordinatorKeepsTheMembersPlace() {
     SimBroker coordinator = cluster.coordinatorOf("billing");
     cluster.runFor(Duration.ofMillis(9_900));
@@ -89,6 +94,7 @@ class SessionTimeoutTest {
   }
 
   @Test
+  @Reaches(Mark.COORDINATOR_INHERITS_A_SILENCE)
   void aSuccessorWaitsForMembersThatAreStillLookingForIt() {
     SimBroker coordinator = cluster.coordinatorOf("billing");
     cluster.runFor(Duration.ofMillis(9_900));
@@ -123,6 +129,7 @@ class SessionTimeoutTest {
   }
 
   @Test
+  @Reaches(Mark.MEMBER_ENDS_A_RECORDED_SILENCE)
   void aMemberThatIsAnsweredAfterALongSilenceHasAWholeTimeoutUnderTheNextCoordinator() {
     SimBroker coordinator = cluster.coordinatorOf("billing");
     cluster.runFor(Duration.ofSeconds(8));
@@ -135,6 +142,7 @@ class SessionTimeoutTest {
   }
 
   @Test
+  @Reaches(Mark.MEMBER_ENDS_A_RECORDED_SILENCE)
   void aLeaveDoesNotOvertakeACommitThatEndsASilence() {
     cluster.publish("arrivals", "a1");
     FencingToken token = cluster.await(calls.heartbeat(silent)).token();

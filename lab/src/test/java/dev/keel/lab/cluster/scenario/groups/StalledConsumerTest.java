@@ -8,8 +8,10 @@ import dev.keel.client.internal.group.KeelConsumer;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.Member;
+import dev.keel.simulator.testing.Reaches;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,6 +38,7 @@ class StalledConsumerTest {
 
   @ParameterizedTest
   @ValueSource(ints = {100, 2_400, 2_900, 9_500})
+  @Reaches(inSomeCase = Mark.COORDINATOR_INHERITS_A_SILENCE)
   void itsKeysArePassedOnWithinTwelveSeconds(int coordinatorPausedAfterMillis) {
     SimBroker coordinator = cluster.coordinatorOf("billing");
     GroupConsumer successor =

@@ -7,6 +7,7 @@ import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cursor.DecodedCursor;
@@ -19,6 +20,7 @@ import dev.keel.protocol.wire.GroupRequest.Commit;
 import dev.keel.protocol.wire.GroupRequest.DescribeGroup;
 import dev.keel.protocol.wire.GroupRequest.Sync;
 import dev.keel.simulator.Machine;
+import dev.keel.simulator.testing.Reaches;
 import dev.keel.storage.StorageSettings;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import java.time.Duration;
@@ -37,6 +39,7 @@ class FreshMinorityTest {
 
   @ParameterizedTest
   @CsvSource({"5, 5000", "5, 100", "5, 0", "11, 5000", "11, 100", "11, 0", "40, 0"})
+  @Reaches(inSomeCase = Mark.ECHO_ROUND_FINDS_NO_QUORUM)
   void itRefusesRecords(int brokers, int millisAfterTheCut) {
     var cluster = new SimCluster(1, brokers, StorageSettings.DEFAULT);
     TopicDescription topic = topicThatTwoBrokersCanServe(cluster);
@@ -54,6 +57,7 @@ class FreshMinorityTest {
 
   @ParameterizedTest
   @ValueSource(ints = {5, 11})
+  @Reaches(Mark.ECHO_ROUND_FINDS_NO_QUORUM)
   void itRefusesCommits(int brokers) {
     var cluster = new SimCluster(1, brokers, StorageSettings.DEFAULT);
     Assignment joined = join(cluster);
@@ -78,6 +82,7 @@ class FreshMinorityTest {
    */
   @ParameterizedTest
   @ValueSource(ints = {5, 11})
+  @Reaches(Mark.ECHO_ROUND_FINDS_NO_QUORUM)
   void itExpelsNobody(int brokers) {
     var cluster = new SimCluster(1, brokers, StorageSettings.DEFAULT);
     Assignment joined = join(cluster);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.segment.Segment;
@@ -12,6 +13,7 @@ import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest.CompleteCopy;
 import dev.keel.protocol.wire.DataRequest.FillCopy;
 import dev.keel.protocol.wire.TopicRequest.Resolve;
+import dev.keel.simulator.testing.Reaches;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -59,6 +61,7 @@ class FlushingRulesTest {
   }
 
   @Test
+  @Reaches(Mark.WRITER_DROPS_A_DUPLICATE)
   void aDuplicateIsAcknowledgedOnlyOnceItsOriginalIs() {
     followers.forEach(FlushingRulesTest::slowDown);
     var original = peer.produce(segment, 0, 1, "a2");

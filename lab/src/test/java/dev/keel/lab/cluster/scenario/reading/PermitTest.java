@@ -10,6 +10,7 @@ import dev.keel.common.ErrorCode;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.scenario.fixture.OpenStream;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Term;
@@ -25,6 +26,7 @@ import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.protocol.wire.VnodeRequest.ConfirmFetches;
 import dev.keel.simulator.Transmission;
+import dev.keel.simulator.testing.Reaches;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -126,6 +128,7 @@ class PermitTest extends PermitFixture {
   }
 
   @Test
+  @Reaches(Mark.REVOCATION_SEALS_OUT_A_WRITER)
   void aWriterThatCannotBeToldIsSealedOutFirst() {
     var stream = streamWithPermit();
     cluster
@@ -146,6 +149,7 @@ class PermitTest extends PermitFixture {
   /** The topic's vnode cannot tell these two from dead ones, and can fence only the third. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
+  @Reaches(Mark.REVOCATION_SEALS_OUT_A_WRITER)
   void aWriterThatKeepsOneFollowerDeliversNothingByPermitOnceTheOtherIsFenced(int fenced) {
     var stream = streamWithPermit();
     cutOffAllBut(fenced);
@@ -156,6 +160,7 @@ class PermitTest extends PermitFixture {
   }
 
   @Test
+  @Reaches(Mark.REVOCATION_SEALS_OUT_A_WRITER)
   void norDoesOneThatHasDroppedTheFencedFollower() {
     var stream = streamWithPermit();
     cutOffAllBut(0);
@@ -194,6 +199,7 @@ class PermitTest extends PermitFixture {
   }
 
   @Test
+  @Reaches(Mark.REVOCATION_OVERTAKES_A_GRANT)
   void aRevocationOvertakesAGrantInFlight() {
     var held = answers.holdNextTo(ConfirmFetches.class, A_WHILE);
     var stream = new OpenStream(cluster, segment, holder, token, WIDE);

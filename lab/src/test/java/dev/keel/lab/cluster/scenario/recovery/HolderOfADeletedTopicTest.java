@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.Mark;
+import dev.keel.simulator.testing.Reaches;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.Test;
 class HolderOfADeletedTopicTest {
   /** Otherwise nothing marks it, and a later recovery can bring the topic back from it. */
   @Test
+  @Reaches(Mark.TAIL_IS_ORPHANED)
   void itsCopyIsListedOnceItReturns() {
     var vnode = new DoomedVnode(2);
     SimCluster cluster = vnode.cluster;

@@ -13,7 +13,9 @@ import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.lab.cluster.traffic.RandomChoices;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.segment.Segment;
+import dev.keel.simulator.testing.Reaches;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,6 +52,7 @@ class RandomRecoveryTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
+  @Reaches(inSomeCase = Mark.READER_MEETS_A_POSSIBLE_GAP)
   void noReaderPassesARecordUntold(int seed) {
     vnode = new DoomedVnode(seed);
     cluster = vnode.cluster;

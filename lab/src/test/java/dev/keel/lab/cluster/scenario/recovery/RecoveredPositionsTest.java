@@ -9,7 +9,9 @@ import dev.keel.common.Cursor;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.segment.Segment;
+import dev.keel.simulator.testing.Reaches;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -30,6 +32,7 @@ class RecoveredPositionsTest {
   }
 
   @Test
+  @Reaches(Mark.RECOVERY_FINDS_AN_UNKNOWN_SEGMENT)
   void aCursorFromAfterManyIdleFailoversSkipsNothing() {
     vnode.rollUntil(TOPIC, replicas -> Collections.disjoint(replicas, vnode.doomed));
     vnode.publish(TOPIC, "a1");
@@ -48,6 +51,7 @@ class RecoveredPositionsTest {
   }
 
   @Test
+  @Reaches(Mark.RECOVERY_FINDS_AN_UNKNOWN_SEGMENT)
   void norDoesOneFromAfterARecoveryThatLeftNoTrace() {
     List<String> topics = IntStream.range(0, 8).mapToObj(i -> vnode.inside("idle" + i)).toList();
     for (String topic : topics) {
@@ -68,6 +72,7 @@ class RecoveredPositionsTest {
   }
 
   @Test
+  @Reaches(Mark.RECOVERY_FINDS_AN_UNKNOWN_SEGMENT)
   void aFailedWritersTailTakesNoIdOfALostSegment() {
     SimBroker writer = failOverToTheVnodesReplicas();
     vnode.publish(TOPIC, "a2");
@@ -83,6 +88,7 @@ class RecoveredPositionsTest {
 
   @ParameterizedTest(name = "past a lost record: {0}")
   @ValueSource(booleans = {false, true})
+  @Reaches(Mark.RECOVERY_FINDS_AN_UNKNOWN_SEGMENT)
   void aCursorIsToldThatATailMayHaveComeBackBehindIt(boolean pastALostRecord) {
     SimBroker writer = failOverToTheVnodesReplicas();
     var running = new SkippingReader(cluster, TOPIC, Start.LATEST);

@@ -17,6 +17,7 @@ import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.VnodeRecoveryPlan;
 import dev.keel.protocol.group.FencingToken;
@@ -34,6 +35,7 @@ import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.Notice;
+import dev.keel.simulator.testing.Reaches;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -152,6 +154,11 @@ class RecoveryLossesTest {
   }
 
   @Test
+  @Reaches({
+    Mark.RECOVERY_FINDS_RECORDS_MISSING,
+    Mark.READER_MEETS_LOST_RECORDS,
+    Mark.TAIL_IS_ORPHANED
+  })
   void aReaderIsToldOfASegmentWithNoCopyLeftWhichReturnsAsOrphanedRecords() {
     vnode.leaveSurvivorBehind();
     List<SimBroker> holders =
@@ -183,6 +190,11 @@ class RecoveryLossesTest {
 
   @ParameterizedTest(name = "after a failover: {0}")
   @ValueSource(booleans = {false, true})
+  @Reaches({
+    Mark.RECOVERY_FINDS_RECORDS_MISSING,
+    Mark.READER_MEETS_LOST_RECORDS,
+    Mark.READER_MEETS_A_POSSIBLE_GAP
+  })
   void aLoneCopyWhoseSuccessorHasNoneIsRead(boolean failover) {
     List<SimBroker> lost = vnode.replicas();
     SimBroker holder =
@@ -211,6 +223,7 @@ class RecoveryLossesTest {
    * Its holder is down from before the seal until the vnode is lost, so it never learns the end.
    */
   @Test
+  @Reaches({Mark.RECOVERY_FINDS_RECORDS_MISSING, Mark.READER_MEETS_LOST_RECORDS})
   void aLoneCopyThatWasNeverCompletedIsReadUpToItsSeal() {
     List<SimBroker> lost = vnode.replicas();
     SimBroker holder =
@@ -233,6 +246,7 @@ class RecoveryLossesTest {
   }
 
   @Test
+  @Reaches({Mark.RECOVERY_FINDS_RECORDS_MISSING, Mark.READER_MEETS_LOST_RECORDS})
   void aStartFromATimeIsToldOfALostSegmentOnlyIfThatReachedTheTime() {
     List<SimBroker> lost = vnode.replicas();
     vnode.rollUntil(TOPIC, lost::containsAll);
@@ -266,6 +280,7 @@ class RecoveryLossesTest {
   /** The disks that are left are the same in both cases. */
   @ParameterizedTest(name = "lost: {0}")
   @ValueSource(booleans = {false, true})
+  @Reaches(Mark.READER_MEETS_A_POSSIBLE_GAP)
   void aReaderIsToldThatTheLastRecordsMayBeLost(boolean lost) {
     vnode.leaveSurvivorBehind();
     List<SimBroker> holders =
@@ -301,6 +316,7 @@ class RecoveryLossesTest {
 
   @ParameterizedTest(name = "of a known topic: {0}")
   @ValueSource(booleans = {true, false})
+  @Reaches(inSomeCase = Mark.TAIL_IS_ORPHANED)
   void aCopyThatTheRecoveryNeverHeardOfIsKept(boolean known) {
     vnode.leaveSurvivorBehind();
     String topic = known ? TOPIC : cluster.createTopic(vnode.inside("new")).name().value();
@@ -386,6 +402,7 @@ class RecoveryLossesTest {
   }
 
   @Test
+  @Reaches(Mark.FENCED_FOLLOWER_REFUSES_AN_APPEND)
   void aReplicaThatHadNoCopyToFenceRefusesAnOldSegment() {
     Segment old = cluster.describe(TOPIC).ranges().getFirst();
     RawClient raw = RawClient.posingAsBroker(cluster);

@@ -14,9 +14,11 @@ import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
+import dev.keel.simulator.testing.Reaches;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,6 +54,7 @@ class RecoveryUnderLoadTest {
 
   @ParameterizedTest(name = "{0} at message {2}")
   @MethodSource("cases")
+  @Reaches(Mark.RECOVERY_FINDS_AN_UNKNOWN_SEGMENT)
   void everyRecordIsReadOnceInOrder(Fault fault, int seed, int message) {
     var vnode = new DoomedVnode(seed);
     SimCluster cluster = vnode.cluster;

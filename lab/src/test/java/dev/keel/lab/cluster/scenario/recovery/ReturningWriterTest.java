@@ -7,9 +7,11 @@ import dev.keel.common.ErrorCode;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.protocol.wire.Frame;
+import dev.keel.simulator.testing.Reaches;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.Collections;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Test;
 /** All the replicas of a segment were cut off together while its vnode was recovered. */
 class ReturningWriterTest {
   @Test
+  @Reaches(Mark.ECHO_ROUND_FINDS_NO_QUORUM)
   void theyAcknowledgeNothingBeforeTheyHaveTheNewMap() {
     var vnode = new DoomedVnode(2, 12);
     SimCluster cluster = vnode.cluster;

@@ -17,10 +17,12 @@ import dev.keel.common.Outcome;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.topic.TopicDescription;
+import dev.keel.simulator.testing.Reaches;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -43,6 +45,7 @@ class StaleSurvivorTest {
   }
 
   @Test
+  @Reaches(Mark.RECOVERY_FINDS_AN_UNKNOWN_SEGMENT)
   void rollsAreFoundAndNoIdOrNumberIsUsedAgain() {
     vnode.leaveSurvivorBehind();
     vnode.roll(TOPIC);
@@ -64,6 +67,7 @@ class StaleSurvivorTest {
   }
 
   @Test
+  @Reaches(Mark.RECOVERY_FINDS_AN_UNKNOWN_SEGMENT)
   void splitsAndMergesAreFound() {
     KeyedLoad load = KeyedLoad.trickle(cluster, vnode.inside("feeds")).at(0);
     String topic = cluster.createTopic(vnode.inside("feeds")).name().value();
@@ -88,6 +92,7 @@ class StaleSurvivorTest {
   }
 
   @Test
+  @Reaches(Mark.RECOVERY_FINDS_AN_UNKNOWN_SEGMENT)
   void aNewTopicIsFoundWithItsSettings() {
     String topic = vnode.inside("new");
     vnode.leaveSurvivorBehind();
@@ -189,6 +194,7 @@ class StaleSurvivorTest {
 
   @ParameterizedTest(name = "the survivor knows the name: {0}")
   @ValueSource(booleans = {true, false})
+  @Reaches(Mark.RECOVERY_FINDS_AN_UNKNOWN_SEGMENT)
   void aNamedProducersResendIsNotStoredTwice(boolean known) {
     if (!known) {
       vnode.leaveSurvivorBehind();

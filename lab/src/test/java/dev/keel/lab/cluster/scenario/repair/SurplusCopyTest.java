@@ -9,6 +9,7 @@ import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.segment.Segment;
@@ -16,6 +17,7 @@ import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies;
 import dev.keel.simulator.World;
+import dev.keel.simulator.testing.Reaches;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.Collections;
@@ -100,6 +102,7 @@ class SurplusCopyTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
+  @Reaches(Mark.TAIL_IS_DISMISSED)
   void anUnacknowledgedTailIsDiscardedEvenAfterDays(int acknowledged) {
     cluster.readValues(TOPIC, Start.EARLIEST);
     if (acknowledged == 1) {
@@ -194,6 +197,7 @@ class SurplusCopyTest {
   }
 
   @Test
+  @Reaches(Mark.AUDIT_DISCARDS_A_COPY)
   void aForgottenCopyThatWasKeptForAReplicaThatWasDownIsDiscardedOnceThatIsBack() {
     publishToAll("a1");
     seal(TOPIC);
@@ -211,6 +215,7 @@ class SurplusCopyTest {
   }
 
   @Test
+  @Reaches(Mark.AUDIT_DISCARDS_A_COPY)
   void aCopyIsKeptIfAReplicaLacksWhatTheMetadataSaysThatItHas() {
     publishToAll("a1");
     seal(TOPIC);

@@ -9,11 +9,13 @@ import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.common.Bytes;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.simulator.World;
+import dev.keel.simulator.testing.Reaches;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,6 +53,7 @@ class UnreadableSealedSegmentTest {
   /** If the third replica was up, and so has a whole copy, it passes. */
   @ParameterizedTest(name = "third replica down: {0}")
   @ValueSource(booleans = {false, true})
+  @Reaches(inSomeCase = Mark.SEALED_SEGMENT_IS_CUT)
   void theOperatorCanLetAGroupGoOnToTheLaterRecords(boolean thirdWasDown) {
     cluster.publish(topic, "a1");
     cluster.await(cluster.await(join()).leave());

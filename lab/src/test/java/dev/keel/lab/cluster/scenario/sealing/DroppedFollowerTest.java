@@ -8,6 +8,7 @@ import dev.keel.common.Bytes;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.DataRequest.DropFollower;
 import dev.keel.protocol.wire.DataRequest.Fence;
@@ -17,6 +18,7 @@ import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.TopicRequest.ReplaceFollower;
 import dev.keel.simulator.Transmission;
+import dev.keel.simulator.testing.Reaches;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -45,6 +47,7 @@ class DroppedFollowerTest {
 
   /** Or the other follower and the replacement would make a majority that never saw the record. */
   @Test
+  @Reaches(Mark.WRITER_KEEPS_A_NEEDED_FOLLOWER)
   void aRecordThatTheOtherFollowerLacksOutlivesTheWriter() {
     replicateOnlyTo(List.of(needed));
     cluster.publish(TOPIC, "a2");
@@ -57,6 +60,7 @@ class DroppedFollowerTest {
 
   /** Or the writer's own disk and the replacement would. */
   @Test
+  @Reaches(Mark.WRITER_KEEPS_A_NEEDED_FOLLOWER)
   void aRecordThatTheWriterHasNotFlushedOutlivesTheOtherFollower() {
     replicateOnlyTo(List.of(needed, other));
     writer.machine().drive().slowFlushesBy(LONG);
@@ -74,6 +78,7 @@ class DroppedFollowerTest {
 
   /** An idle follower lacks nothing, however long it has been down. */
   @Test
+  @Reaches(Mark.WRITER_KEEPS_A_NEEDED_FOLLOWER)
   void recordsDoNotWaitForAReplacementWhileTheOtherFollowerIsDown() {
     other.machine().kill();
     cluster.runFor(Duration.ofSeconds(2));
@@ -91,6 +96,7 @@ class DroppedFollowerTest {
    * old followers, the writer and the replacement would go on acknowledging past the segment's end.
    */
   @Test
+  @Reaches(Mark.FOLLOWERS_CHANGE_AS_A_SEAL_BEGINS)
   void aSealProposedRightBehindAReplacementShutsTheWriterOut() {
     Producer producer = cluster.client().producer();
     cluster.await(producer.send(TOPIC, "a", "a2"));

@@ -50,6 +50,7 @@ class FencingRulesTest {
   private final RawClient peer = RawClient.posingAsBroker(cluster);
 
   @Test
+  @Reaches(Mark.FENCED_FOLLOWER_REFUSES_AN_APPEND)
   void aFenceThatWasAnsweredOutlivesAPowerCutAndRefusesTheWriter() {
     var follower = followers.getFirst();
     var batch = batchAt(0);
@@ -92,6 +93,7 @@ class FencingRulesTest {
   }
 
   @Test
+  @Reaches(Mark.FENCED_FOLLOWER_REFUSES_AN_APPEND)
   void aReplicaThatASealHasFilledRefusesTheWriter() {
     cluster.publish("arrivals", "a1");
     var follower = followers.getFirst();

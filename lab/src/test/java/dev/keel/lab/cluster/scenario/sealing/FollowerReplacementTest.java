@@ -9,6 +9,7 @@ import dev.keel.lab.cluster.scenario.fixture.BillingMember;
 import dev.keel.lab.cluster.scenario.fixture.ClientRequestCounter;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.DataRequest.DropFollower;
@@ -18,6 +19,7 @@ import dev.keel.protocol.wire.DataRequest.Stop;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Request;
 import dev.keel.protocol.wire.TopicRequest;
+import dev.keel.simulator.ReachedMarks;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -96,7 +98,8 @@ class FollowerReplacementTest {
 
   @Test
   void aCrashOfTheWriterAtAnyStepLosesNothing() {
-    atEveryStep(story -> story.crash(story.writer));
+    assertThat(atEveryStep(story -> story.crash(story.writer)))
+        .contains(Mark.SEAL_FILLS_A_SHORTER_COPY);
   }
 
   @Test
@@ -107,33 +110,40 @@ class FollowerReplacementTest {
   /** Or it might fence two of the old replicas, while the writer went on with the new one. */
   @Test
   void aSealThatBeginsAtAnyStepKnowsOfEveryFollowerThatTheWriterCountsOn() {
-    atEveryStep(
-        story -> {
-          List<Request<?>> said = story.listen();
-          story.cluster.await(story.cluster.admin().split(TOPIC, Bytes.utf8("a")));
+    List<Mark> reached =
+        atEveryStep(
+            story -> {
+              List<Request<?>> said = story.listen();
+              story.cluster.await(story.cluster.admin().split(TOPIC, Bytes.utf8("a")));
 
-          Placement sealed =
-              said.stream()
-                  .filter(Stop.class::isInstance)
-                  .map(stop -> ((Stop) stop).segment().placement())
-                  .findFirst()
-                  .orElseThrow();
-          assertThat(story.sentRecords)
-              .isSubsetOf(
-                  sealed.followers().stream()
-                      .filter(story.cluster.await(story.cluster.admin().view()).map()::isServing)
-                      .map(disk -> story.cluster.withDisk(disk).machine().name())
-                      .toList());
-        });
+              Placement sealed =
+                  said.stream()
+                      .filter(Stop.class::isInstance)
+                      .map(stop -> ((Stop) stop).segment().placement())
+                      .findFirst()
+                      .orElseThrow();
+              assertThat(story.sentRecords)
+                  .isSubsetOf(
+                      sealed.followers().stream()
+                          .filter(
+                              story.cluster.await(story.cluster.admin().view()).map()::isServing)
+                          .map(disk -> story.cluster.withDisk(disk).machine().name())
+                          .toList());
+            });
+
+    assertThat(reached)
+        .contains(Mark.REPLACEMENT_COMES_AFTER_A_SEAL, Mark.FOLLOWERS_CHANGE_AS_A_SEAL_BEGINS);
   }
 
-  private static void atEveryStep(Consumer<Story> event) {
-    IntStream.rangeClosed(0, MICROS_OF_A_CHANGE / MICROS_A_STEP)
+  /** Returns the marks that any step reached. */
+  private static List<Mark> atEveryStep(Consumer<Story> event) {
+    return IntStream.rangeClosed(0, MICROS_OF_A_CHANGE / MICROS_A_STEP)
         .parallel()
-        .forEach(
+        .mapToObj(
             step -> {
               Story story = new Story();
               story.runUntilDismissal();
+              var marks = new ReachedMarks();
               story.cluster.runFor(Duration.ofNanos(1000L * step * MICROS_A_STEP));
 
               event.accept(story);
@@ -141,7 +151,10 @@ class FollowerReplacementTest {
               story.awaitRepair();
               story.assertEveryReplicaIsWhole();
               story.feeds.audit();
-            });
+              return marks.toList();
+            })
+        .flatMap(List::stream)
+        .toList();
   }
 
   private static final class Story {

@@ -3,7 +3,9 @@ package dev.keel.lab.cluster.scenario.sealing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.Mark;
 import dev.keel.simulator.Drive;
+import dev.keel.simulator.testing.Reaches;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,6 +16,7 @@ class LostWriterFenceTest {
   private final SimCluster cluster = range.cluster;
 
   @Test
+  @Reaches(Mark.REVIVAL_WAITS_FOR_THE_ROSTER)
   void aRevivalWaitsUntilMostBrokersHaveSavedThatTheWriterIsLost() {
     cluster.publish(range.topic, "a1");
     List<Drive> full =

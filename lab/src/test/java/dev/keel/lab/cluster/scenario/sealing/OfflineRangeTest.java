@@ -20,6 +20,7 @@ import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.disks.Backup;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Segment;
@@ -29,6 +30,7 @@ import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.Revival;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.wire.TopicRequest;
+import dev.keel.simulator.testing.Reaches;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -144,6 +146,7 @@ class OfflineRangeTest {
   }
 
   @Test
+  @Reaches({Mark.SEAL_IS_RETRIED, Mark.SEAL_FILLS_A_SHORTER_COPY})
   void nothingIsGivenUpWithoutTheCommand() {
     publishWithoutTheSurvivor();
     lose(doomed);
@@ -157,6 +160,7 @@ class OfflineRangeTest {
   }
 
   @Test
+  @Reaches(Mark.REVIVAL_ENDS_A_SEGMENT)
   void cursorsBeyondTheSurvivingCopySkipNoNewRecord() {
     publishWithoutTheSurvivor();
     Page before = cluster.read(topic, Start.EARLIEST);
@@ -185,6 +189,7 @@ class OfflineRangeTest {
   }
 
   @Test
+  @Reaches(Mark.REVIVAL_ENDS_A_SEGMENT)
   void aReaderIsToldWhereARevivalMayHaveGivenUpRecords() {
     publishWithoutTheSurvivor();
     lose(doomed);
@@ -201,6 +206,7 @@ class OfflineRangeTest {
 
   @ParameterizedTest(name = "restarted: {0}")
   @ValueSource(booleans = {false, true})
+  @Reaches(Mark.REVIVAL_ENDS_A_SEGMENT)
   void aWriterThatHasRunAllAlongShowsThatNothingIsMissing(boolean restarted) {
     cluster.publish(topic, "a1");
     Cursor cursor = cluster.read(topic, Start.EARLIEST).cursor();
@@ -224,6 +230,7 @@ class OfflineRangeTest {
   /** The producer outlives the loss, and goes on in the revived range or in the other. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Reaches(Mark.REVIVAL_ENDS_A_SEGMENT)
   void aNamedProducersLostRecordIsNotCalledADuplicate(boolean inRevivedRange) {
     ProducerOptions fromTheStart = ProducerOptions.DEFAULT.named("berth-7", 0);
     Producer producer = cluster.client().producer(fromTheStart);
@@ -247,6 +254,7 @@ class OfflineRangeTest {
   }
 
   @Test
+  @Reaches({Mark.REVIVAL_ENDS_A_SEGMENT, Mark.TAIL_IS_ORPHANED})
   void replicasThatReturnWithLongerCopiesChangeNothing() {
     publishWithoutTheSurvivor();
     lose(doomed);
@@ -267,6 +275,7 @@ class OfflineRangeTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Reaches({Mark.REVIVAL_ENDS_A_SEGMENT, Mark.TAIL_IS_ORPHANED})
   void theirAcknowledgedRecordsAreKeptAsOrphanedTails(boolean revivedEmpty) {
     if (revivedEmpty) {
       cluster.readValues(topic, Start.EARLIEST);
@@ -293,6 +302,7 @@ class OfflineRangeTest {
   }
 
   @Test
+  @Reaches({Mark.REVIVAL_ENDS_A_SEGMENT, Mark.REVIVAL_HAS_NO_REPLICA_TO_FENCE})
   void withNoReplicaToFenceOnlyTheCommandEndsTheSegment() {
     cluster.publish(topic, "a1");
     doomed.forEach(broker -> broker.machine().cutPower());
@@ -315,6 +325,7 @@ class OfflineRangeTest {
   }
 
   @Test
+  @Reaches(Mark.NEXT_LEADER_FINISHES_A_SEAL)
   void aDeletionThatHasGivenUpRecordsIsFinishedThoughItsCallerAndItsLeaderDie() {
     publishWithoutTheSurvivor();
     lose(doomed);
@@ -335,6 +346,7 @@ class OfflineRangeTest {
   }
 
   @Test
+  @Reaches(Mark.REVIVAL_ENDS_A_SEGMENT)
   void aCursorFromAfterARevivalSkipsNothingAfterARestore() {
     Backup backup = Backup.of(cluster);
     DoomedRange.rollUntil(

@@ -12,6 +12,7 @@ import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.cluster.Ring;
@@ -26,6 +27,7 @@ import dev.keel.protocol.wire.DataRequest.MeasureCopies;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.simulator.Drive;
+import dev.keel.simulator.testing.Reaches;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -396,6 +398,7 @@ class OrphanedTailTest {
   }
 
   @Test
+  @Reaches(Mark.TAIL_IS_DISMISSED)
   void theUnacknowledgedTailOfAFailedWriterRaisesNoAlarmEvenIfAPeerIsLostLater() {
     assertThat(cluster.readValues("arrivals", Start.EARLIEST)).isEmpty();
     cluster.isolate(writer);
@@ -424,6 +427,7 @@ class OrphanedTailTest {
   /** The seal's witnesses may have restarted, before or after, and their word outlives them. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Reaches(Mark.TAIL_IS_DISMISSED)
   void norIfAPeerIsLostBeforeTheAudit(boolean peerHasRestarted) {
     cluster.publish("arrivals", "a1");
     cluster.runFor(WHILE);
@@ -452,6 +456,7 @@ class OrphanedTailTest {
   }
 
   @Test
+  @Reaches(Mark.TAIL_IS_DISMISSED)
   void norIfTheHolderHearsThatPeerOnlyAfterFurtherRestarts() {
     cluster.publish("arrivals", "a1");
     cluster.runFor(WHILE);

@@ -11,6 +11,7 @@ import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.ProducerId;
@@ -18,6 +19,7 @@ import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.TopicRequest.Locate;
+import dev.keel.simulator.testing.Reaches;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -63,6 +65,7 @@ class SealingTest {
   }
 
   @Test
+  @Reaches(Mark.WRITER_ABANDONS_A_PENDING_REQUEST)
   void anIsolatedWriterAcknowledgesNothing() {
     cluster.publish("arrivals", "a1");
     var probe = new RawClient(cluster);
@@ -76,6 +79,7 @@ class SealingTest {
   }
 
   @Test
+  @Reaches(Mark.SEAL_FILLS_A_SHORTER_COPY)
   void aRecordThatOneFollowerMissedOutlivesItsWriterAndThenTheOther() {
     cluster.publish("arrivals", "a1");
     followers.get(0).machine().kill();
@@ -133,6 +137,7 @@ class SealingTest {
   }
 
   @Test
+  @Reaches(Mark.SEAL_FILLS_A_SHORTER_COPY)
   void aWipedBrokerDoesNotHelpAMajorityForget() {
     cluster.publish("arrivals", "a1");
     followers.get(0).machine().kill();

@@ -7,8 +7,10 @@ import dev.keel.common.ErrorCode;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.simulator.Machine;
+import dev.keel.simulator.testing.Reaches;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +76,7 @@ class StaleWriterTest {
   }
 
   @Test
+  @Reaches(Mark.REVIVAL_HAS_NO_REPLICA_TO_FENCE)
   void norIfAllThreeReplicasWereSuspendedWithTheirClocks() {
     RawClient stale = suspendAllThroughARevival();
 
@@ -87,6 +90,7 @@ class StaleWriterTest {
   }
 
   @Test
+  @Reaches(Mark.REVIVAL_HAS_NO_REPLICA_TO_FENCE)
   void norWhatWaitedInItsSocketAndSoComesBeforeTheMap() {
     RawClient stale = suspendAllThroughARevival();
     var waiting = stale.produce(segment, 1, 2, "a3");
@@ -97,6 +101,7 @@ class StaleWriterTest {
   }
 
   @Test
+  @Reaches(Mark.REVIVAL_HAS_NO_REPLICA_TO_FENCE)
   void norOnceTheyHaveTheLatestMap() {
     RawClient stale = suspendAllThroughARevival();
     replicas.forEach(this::wake);
@@ -111,6 +116,7 @@ class StaleWriterTest {
   }
 
   @Test
+  @Reaches({Mark.REVIVAL_HAS_NO_REPLICA_TO_FENCE, Mark.ECHO_ROUND_FINDS_NO_QUORUM})
   void norIfTheOtherBrokersHaveRestartedMeanwhile() {
     RawClient stale = suspendAllThroughARevival();
     cluster.brokers().stream().filter(each -> !replicas.contains(each)).forEach(SimBroker::restart);

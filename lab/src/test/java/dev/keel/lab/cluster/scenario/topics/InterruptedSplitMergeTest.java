@@ -12,8 +12,10 @@ import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.BillingMember;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.simulator.Machine;
+import dev.keel.simulator.ReachedMarks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,15 +48,25 @@ class InterruptedSplitMergeTest {
   void aCrashBetweenAnyTwoStepsKeepsEveryPromise(Change change, Victim victim) {
     int tasks = new Run(change, victim).tasksUntilDone();
 
-    IntStream.rangeClosed(0, tasks)
-        .parallel()
-        .forEach(
-            crashAfter -> {
-              new Run(change, victim).crashAfter(crashAfter, Machine::kill);
-              new Run(change, victim).crashAfter(crashAfter, Machine::cutPower);
-            });
+    List<Mark> reached =
+        IntStream.rangeClosed(0, tasks)
+            .parallel()
+            .mapToObj(
+                crashAfter -> {
+                  var marks = new ReachedMarks();
+                  new Run(change, victim).crashAfter(crashAfter, Machine::kill);
+                  new Run(change, victim).crashAfter(crashAfter, Machine::cutPower);
+                  return marks.toList();
+                })
+            .flatMap(List::stream)
+            .toList();
 
     assertThat(tasks).isGreaterThan(50);
+    assertThat(reached)
+        .contains(
+            victim == Victim.WRITER
+                ? Mark.SEAL_FILLS_A_SHORTER_COPY
+                : Mark.NEXT_LEADER_FINISHES_A_SEAL);
   }
 
   private static final class Run {

@@ -7,6 +7,7 @@ import dev.keel.gateway.json.ClusterJson;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.Era;
 import dev.keel.protocol.cluster.LeaderHint;
@@ -19,6 +20,7 @@ import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Request;
 import dev.keel.runtime.rpc.ConnectionPool;
 import dev.keel.runtime.rpc.PeerDirectory;
+import dev.keel.simulator.testing.Reaches;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -147,6 +149,7 @@ class RootRecoveryTest {
 
   @ParameterizedTest
   @MethodSource("moments")
+  @Reaches(inSomeCase = Mark.ROOT_RECOVERY_FOLLOWS_AN_UNFINISHED_ONE)
   void itCanBeRunAgainAfterAPowerCutAtAnyStep(int moment) {
     String revoked = story.createToken("billing");
     cluster.await(story.tokens().revoke("billing"));
@@ -165,6 +168,7 @@ class RootRecoveryTest {
   /** The broker that ran it may have saved its map and told nobody. */
   @ParameterizedTest
   @MethodSource("moments")
+  @Reaches(inSomeCase = Mark.ROOT_RECOVERY_FOLLOWS_AN_UNFINISHED_ONE)
   void aBrokerThatDiedInItsMidstDoesNotUndoTheNextOne(int moment) {
     story.lose();
     SimBroker first = interrupt(moment);
@@ -179,6 +183,7 @@ class RootRecoveryTest {
   }
 
   @Test
+  @Reaches(Mark.ROOT_RECOVERY_FOLLOWS_AN_UNFINISHED_ONE)
   void oneThatWasBegunIsFinishedEvenIfTheOldRootReturns() {
     story.lose();
     interrupt(0).restart();
@@ -191,6 +196,7 @@ class RootRecoveryTest {
   }
 
   @Test
+  @Reaches(Mark.ROOT_RECOVERY_FOLLOWS_AN_UNFINISHED_ONE)
   void twoOperatorsAtOnceLeaveOneRoot() {
     story.lose();
     SimClient operators = cluster.newClient();
