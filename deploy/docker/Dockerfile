@@ -1,9 +1,9 @@
 # Build from the top of an unpacked release: docker build -f deploy/docker/Dockerfile -t keel .
 # A broker starts only with TLS and access tokens (docs/security.md), or else with KEEL_INSECURE=true.
+# A container's own /dev/shm is emptied at each restart. Run it with -v /dev/shm:/dev/shm, to keep the continuity proof.
 FROM eclipse-temurin:25-jre
 
-RUN useradd --system --uid 7400 keel && install -d -o keel /var/lib/keel /var/cache/keel
-ENV XDG_CACHE_HOME=/var/cache
+RUN useradd --system --uid 7400 keel && install -d -o keel /var/lib/keel
 COPY bin /opt/keel/bin
 COPY lib /opt/keel/lib
 

@@ -3,6 +3,7 @@
 #   docker compose -f deploy/docker/compose.yaml exec keel-a keel cluster init --wait 1m    # once
 # The brokers advertise names that only this network resolves, so from the host use the HTTP and gRPC APIs.
 # They are on the same ports as in a dev cluster.
+# They keep their continuity proofs in the host's /dev/shm, since a container's own is emptied at each restart.
 x-broker: &broker
   build: {context: ../.., dockerfile: deploy/docker/Dockerfile}
   restart: unless-stopped
@@ -18,22 +19,21 @@ services:
   keel-a:
     <<: *broker
     environment: {<<: *flags, KEEL_ID: keel-a, KEEL_ADVERTISE: "keel-a:7400", KEEL_ZONE: a}
-    volumes: ["a:/var/lib/keel", "a-cache:/var/cache/keel"]
+    volumes: ["a:/var/lib/keel", "/dev/shm:/dev/shm"]
     ports: ["127.0.0.1:7401:7401", "127.0.0.1:7500:7500"]
   keel-b:
     <<: *broker
     environment: {<<: *flags, KEEL_ID: keel-b, KEEL_ADVERTISE: "keel-b:7400", KEEL_ZONE: b}
-    volumes: ["b:/var/lib/keel", "b-cache:/var/cache/keel"]
+    volumes: ["b:/var/lib/keel", "/dev/shm:/dev/shm"]
     ports: ["127.0.0.1:7403:7401", "127.0.0.1:7502:7500"]
   keel-c:
     <<: *broker
     environment: {<<: *flags, KEEL_ID: keel-c, KEEL_ADVERTISE: "keel-c:7400", KEEL_ZONE: c}
-    volumes: ["c:/var/lib/keel", "c-cache:/var/cache/keel"]
+    volumes: ["c:/var/lib/keel", "/dev/shm:/dev/shm"]
     ports: ["127.0.0.1:7405:7401", "127.0.0.1:7504:7500"]
   prometheus:
     image: prom/prometheus
     volumes: ["../prometheus:/etc/prometheus:ro"]
     ports: ["127.0.0.1:9090:9090"]
 
-# A cache volume lets its broker notice that the data volume has been restored, so never back it up.
-volumes: {a: {}, b: {}, c: {}, a-cache: {}, b-cache: {}, c-cache: {}}
+volumes: {a: {}, b: {}, c: {}}

@@ -96,6 +96,7 @@ spec:
             - {name: KEEL_BOOTSTRAP_TOKEN_FILE, value: /etc/keel/bootstrap.token}
             # Longer than it takes to move a pod and its volume.
             - {name: KEEL_LOST_AFTER, value: 5m}
+            - {name: KEEL_RUN_DIR, value: /run/keel}
             - {name: KEEL_LOG_FORMAT, value: json}
           ports:
             - {name: keel, containerPort: 7400}
@@ -119,9 +120,12 @@ spec:
             timeoutSeconds: 5
           volumeMounts:
             - {name: data, mountPath: /var/lib/keel}
-            - {name: cache, mountPath: /var/cache/keel}
+            - {name: run, mountPath: /run/keel}
             - {name: secrets, mountPath: /etc/keel, readOnly: true}
       volumes:
+        # The continuity proof outlasts a container here. A pod that is deleted leaves it with a peer.
+        - name: run
+          emptyDir: {medium: Memory, sizeLimit: 16Mi}
         - name: secrets
           secret: {secretName: keel, defaultMode: 0440}
   volumeClaimTemplates:
@@ -131,10 +135,3 @@ spec:
         accessModes: [ReadWriteOnce]
         resources:
           requests: {storage: 100Gi}
-    # One small file, by which a broker notices that its data volume has been restored. Leave it out of snapshots and backups.
-    - metadata:
-        name: cache
-      spec:
-        accessModes: [ReadWriteOnce]
-        resources:
-          requests: {storage: 1Gi}

@@ -9,7 +9,8 @@ import dev.keel.broker.identity.DirectoryStamp;
 import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.broker.identity.DiskQuarantinedException;
 import dev.keel.broker.identity.LocalDisk;
-import dev.keel.broker.identity.OffVolumeWatermark;
+import dev.keel.broker.identity.LocalTenure;
+import dev.keel.broker.identity.ProofStore;
 import dev.keel.broker.identity.WatermarkTracker;
 import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.liveness.health.DataLoopStatus;
@@ -30,6 +31,7 @@ import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
+import dev.keel.runtime.RunDirectory;
 import dev.keel.runtime.access.Authenticator;
 import dev.keel.storage.Storage;
 import dev.keel.storage.format.DamageException;
@@ -87,6 +89,7 @@ public final class BrokerNode {
   private BrokerNode(
       Host host,
       ReservedDisk disk,
+      RunDirectory runDirectory,
       BrokerSettings settings,
       Authenticator authenticator,
       BrokerMetrics metrics,
@@ -102,12 +105,13 @@ public final class BrokerNode {
     DiskIdentity identity = directory.identity();
     healthMonitor =
         new HealthMonitor(host.newLoop("health"), identity.disk(), this::announceCondition);
-    var offVolume = new OffVolumeWatermark(host, identity);
+    var tenure =
+        new LocalTenure(
+            identity, disk, new ProofStore(runDirectory), storage.journal(), controlLoop, diskLoop);
     var watermarkTracker =
         new WatermarkTracker(
             identity,
             disk,
-            offVolume,
             diskLoop,
             new WatermarkTracker.LoopProgress(controlLoop, storage.raftLogs()::journalUnits),
             new WatermarkTracker.LoopProgress(dataLoop, storage.segments()::journalUnits));
@@ -119,8 +123,7 @@ public final class BrokerNode {
             settings.zone(),
             settings.kafka());
     var localDisk =
-        new LocalDisk(
-            identity, disk, diskLoop, watermarkTracker, new DirectoryStamp(disk), offVolume);
+        new LocalDisk(identity, disk, diskLoop, watermarkTracker, new DirectoryStamp(disk), tenure);
 
     var proof = new MajorityProof();
     authenticator.doubtTokensWhen(() -> whyTokensAreInDoubt(proof));
@@ -138,7 +141,8 @@ public final class BrokerNode {
                       accessList,
                       proof,
                       wrong -> supervisor.stop(wrong.message()),
-                      this::quarantine);
+                      this::quarantine,
+                      supervisor::restart);
               membership.onChange(
                   next -> mayHaveForgottenRevocations = membership.mayHaveForgottenRevocations());
               membership.onChange(this::publishViewToDataPlane);
@@ -188,13 +192,15 @@ public final class BrokerNode {
   public static BrokerNode start(
       Host host,
       Disk disk,
+      RunDirectory runDirectory,
       BrokerSettings settings,
       Authenticator authenticator,
       BrokerMetrics metrics,
       ProcessSupervisor supervisor) {
     ReservedDisk reserved =
         new ReservedDisk(disk, host.newLoop("disk-reserve"), settings.storage().headroomBytes());
-    BrokerNode node = new BrokerNode(host, reserved, settings, authenticator, metrics, supervisor);
+    BrokerNode node =
+        new BrokerNode(host, reserved, runDirectory, settings, authenticator, metrics, supervisor);
     node.healthMonitor.start();
     var control =
         new Network.Acceptor(node.controlLoop, connection -> node.control.get().accept(connection));
@@ -212,13 +218,14 @@ public final class BrokerNode {
 
   /**
    * Begins a graceful shutdown: other brokers take over this broker's segments and vnodes while it
-   * goes on serving. Any thread may call this.
+   * goes on serving. It then leaves its continuity proof with a peer. Any thread may call this.
    *
    * @param mayStop runs when ending the process would stall no client, or when waiting is futile
    */
   public void handOver(Runnable mayStop) {
     stopping = true;
-    healthMonitor.handOver(mayStop);
+    healthMonitor.handOver(
+        () -> controlLoop.execute(() -> control.get().leaveProofWithPeer(mayStop)));
   }
 
   /** Brings the gauges of {@link BrokerMetrics#state} up to date. Any thread may call this. */

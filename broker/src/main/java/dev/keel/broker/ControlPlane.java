@@ -206,6 +206,10 @@ final class ControlPlane implements RpcHandler {
     membership.declare(condition);
   }
 
+  void leaveProofWithPeer(Runnable mayStop) {
+    membership.leaveProofWithPeer(mayStop);
+  }
+
   void sampleMetrics(Runnable done) {
     if (view != null) {
       metrics.state().setView(self, view);
@@ -350,6 +354,9 @@ final class ControlPlane implements RpcHandler {
   @Override
   public void onNotice(ServerConnection caller, Notice notice) {
     DiskId from = caller.broker();
+    if (membership.hasSurrenderedProof()) {
+      return;
+    }
     if (from != null && notice instanceof Notice.Raft message) {
       if (mayBeReplica(from) && rootWitness.admits(message)) {
         membership.connections().heardFrom(from);

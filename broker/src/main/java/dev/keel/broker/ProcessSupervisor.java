@@ -5,6 +5,9 @@ public interface ProcessSupervisor {
   /** The broker cannot go on, for the reason in this plain sentence. */
   void stop(String reason);
 
-  /** The broker has quarantined its disk. End its host at once, and start it again on another. */
+  /**
+   * The disk has lost its identity or its tenure. End its host at once, and start it again on
+   * another.
+   */
   void restart();
 }

@@ -16,6 +16,15 @@ public enum Mark {
   /** A start found that its own files had lost flushed writes, and gave up their identity. */
   START_FINDS_ITS_DISK_DAMAGED,
 
+  /** A disk that had been used before began a new tenure, for want of a continuity proof. */
+  START_WITHOUT_PROOF,
+
+  /** A start had its continuity proof, and the disk lacked writes that the proof covers. */
+  DISK_BEHIND_ITS_PROOF,
+
+  /** A start got its continuity proof back from the peer with which it was left. */
+  PROOF_FETCHED_FROM_PEER,
+
   // Writing and replicating.
 
   /** A writer stopped for good while a request waited for its quorum. */

@@ -13,6 +13,4 @@ public interface Host {
   Loop newLoop(String name);
 
   Network network();
-
-  MachineFile machineFile(String name);
 }

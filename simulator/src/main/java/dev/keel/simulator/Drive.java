@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -40,7 +41,7 @@ public final class Drive {
   /** Does as {@link #restoreVolume}, and leaves no later trace elsewhere on the machine. */
   public void restore(Copy copy) {
     restoreVolume(copy);
-    machine.files().loseAll();
+    machine.runDirectory().replaceAll(Map.of());
   }
 
   /** Kills the process, if there is one, and puts an earlier copy in the disk's place. */

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.Host;
 import java.time.Duration;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ public final class Machine {
   private final SimulatedDisk disk;
   private final Drive drive;
   private final Clock clock;
-  private final MachineFiles files = new MachineFiles();
+  private final SimulatedRunDirectory runDirectory;
   private @Nullable SimulatedHost process;
   private @Nullable Consumer<RuntimeException> crashListener;
   private long maxTaskNanos;
@@ -37,6 +38,7 @@ public final class Machine {
     this.disk = new SimulatedDisk(device, timeline.random());
     this.drive = new Drive(this, disk, device, timeline.random());
     this.clock = new Clock(timeline);
+    this.runDirectory = new SimulatedRunDirectory(timeline);
   }
 
   public String name() {
@@ -46,6 +48,10 @@ public final class Machine {
   /** Calls made outside any loop take no time. All of a loop's calls block that loop. */
   public Disk disk() {
     return disk;
+  }
+
+  public SimulatedRunDirectory runDirectory() {
+    return runDirectory;
   }
 
   public Drive drive() {
@@ -90,7 +96,7 @@ public final class Machine {
     endProcess();
     card.powerOff();
     disk.losePower();
-    files.loseAll();
+    runDirectory.replaceAll(Map.of());
   }
 
   /** Kills the process, if there is one, and empties the disk. */
@@ -200,10 +206,6 @@ public final class Machine {
         });
   }
 
-  MachineFiles files() {
-    return files;
-  }
-
   NetworkCard card() {
     return card;
   }
@@ -214,6 +216,7 @@ public final class Machine {
       process = null;
     }
     disk.abandon();
+    runDirectory.abandon();
   }
 
   @Override

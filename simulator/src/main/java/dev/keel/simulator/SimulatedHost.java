@@ -2,7 +2,6 @@ package dev.keel.simulator;
 
 import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
-import dev.keel.runtime.MachineFile;
 import dev.keel.runtime.Network;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,11 +37,6 @@ final class SimulatedHost implements Host {
   @Override
   public Network network() {
     return network;
-  }
-
-  @Override
-  public MachineFile machineFile(String name) {
-    return machine.files().open(name);
   }
 
   Machine machine() {

@@ -6,6 +6,7 @@ import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.format.WriteBuffer;
 import dev.keel.storage.journal.ChangeEncoder;
+import dev.keel.storage.journal.FlushProgress;
 import dev.keel.storage.journal.FlushWatermarkFile;
 import dev.keel.storage.journal.Journal;
 import dev.keel.storage.journal.JournalAppender;
@@ -25,7 +26,8 @@ public record Storage(
     RaftLogStore raftLogs,
     SegmentStore segments,
     MetadataHeadroom metadataHeadroom,
-    SortingReserve sortingReserve) {
+    SortingReserve sortingReserve,
+    FlushProgress journal) {
   /** Whether a disk has the flush watermark that its first {@link #open} made durable. */
   public static boolean hasWatermark(Disk disk) {
     return FlushWatermarkFile.read(disk) >= 0;
@@ -113,6 +115,7 @@ public record Storage(
         new JournalledRaftLogStore(control, journal, next.unit(), requests, recovery.raftLogs()),
         segments,
         metadata,
-        sortingReserve);
+        sortingReserve,
+        journal);
   }
 }

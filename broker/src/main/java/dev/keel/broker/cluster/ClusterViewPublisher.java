@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Combines the cluster map and the member list into immutable {@link ClusterView}s, and publishes
  * at most one in a turn. Nothing votes or answers without a view, so none is published until the
- * startup rollback check has passed.
+ * startup rollback check has passed and the broker's tenure is settled.
  */
 final class ClusterViewPublisher {
   private final MemberList members;
@@ -95,7 +95,10 @@ final class ClusterViewPublisher {
 
   private void announce() {
     ClusterView view = current();
-    if (view != null && rollbackCheck.hasPassed() && !view.equals(announced)) {
+    if (view != null
+        && rollbackCheck.hasPassed()
+        && members.self().tenure() != null
+        && !view.equals(announced)) {
       announced = view;
       listeners.forEach(listener -> listener.accept(view));
     }

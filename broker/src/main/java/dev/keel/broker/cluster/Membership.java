@@ -12,8 +12,11 @@ import dev.keel.broker.cluster.bootstrap.TermGaps;
 import dev.keel.broker.cluster.map.ClusterMapStore;
 import dev.keel.broker.cluster.map.RootCommand;
 import dev.keel.broker.cluster.map.RootState;
+import dev.keel.broker.cluster.tenure.ProofHandover;
+import dev.keel.broker.cluster.tenure.TenureStart;
 import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.broker.identity.LocalDisk;
+import dev.keel.broker.identity.LocalTenure;
 import dev.keel.broker.identity.WatermarkTracker;
 import dev.keel.broker.liveness.IsolationDetector;
 import dev.keel.broker.liveness.MajorityProof;
@@ -44,6 +47,7 @@ import dev.keel.protocol.cluster.KafkaEndpoint;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.MemberState;
 import dev.keel.protocol.cluster.Routes;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.cluster.Zone;
 import dev.keel.protocol.result.Callback;
@@ -109,6 +113,10 @@ public final class Membership {
   private final WatermarkTracker watermarkTracker;
   private final AccessListStore accessList;
   private final Consumer<Failure> onMustStop;
+  private final Runnable restart;
+  private final LocalTenure tenure;
+  private final ProofHandover handover;
+  private final TenureStart tenureStart;
   private final MemberList members;
   private final ClusterMapStore mapStore;
   private final ClusterViewPublisher viewPublisher;
@@ -137,6 +145,7 @@ public final class Membership {
    *     disk or id is in use, a restore left it out, or its build lacks the cluster's feature level
    * @param onRollback is called once if a peer has seen a flush watermark that the disk no longer
    *     reaches
+   * @param restart ends this boot, and begins another
    */
   public Membership(
       Loop loop,
@@ -147,7 +156,10 @@ public final class Membership {
       AccessListStore accessList,
       MajorityProof proof,
       Consumer<Failure> onMustStop,
-      Consumer<String> onRollback) {
+      Consumer<String> onRollback,
+      Runnable restart) {
+    this.restart = restart;
+    this.tenure = localDisk.tenure();
     this.accessList = accessList;
     this.onMustStop = onMustStop;
     identity = localDisk.identity();
@@ -208,8 +220,10 @@ public final class Membership {
     mapWriter = new ClusterMapWriter(loop, members, mapStore, accessList, gossipMessenger);
     registration =
         new BrokerRegistration(members, mapStore, connections, gossipMessenger, onMustStop);
-    termGaps =
-        new TermGaps(rollbackCheck::isAbsent, localDisk.offVolume().wasFound(), loop.random());
+    termGaps = new TermGaps(rollbackCheck::isAbsent, true, loop.random());
+    handover = new ProofHandover(loop, tenure, members, rosterPeers, calls);
+    tenureStart = new TenureStart(loop, tenure, members, rosterPeers, handover);
+    rollbackCheck.whenPassed(tenureStart::beginCountdown);
     mapStore.onMustStop(onMustStop);
     mapStore.onChange(() -> members.announce(false));
     mapStore.onChange(minorityDetector::rosterChanged);
@@ -255,6 +269,24 @@ public final class Membership {
   /** Whether this disk has never been on the roster, and so holds no vote or record. */
   public boolean hasNeverJoined() {
     return !identity.hasJoined() && !registration.hasBeenOnRoster();
+  }
+
+  /**
+   * A replica set has admitted a tenure of this disk that is after its present one, so this disk or
+   * its proof is an old copy. No set goes back to an earlier tenure, so the broker begins a later.
+   */
+  public void tenureSuperseded(Tenure named) {
+    tenure.yieldTo(named, restart);
+  }
+
+  /** The last step of a planned stop. The broker may flush nothing more after it. */
+  public void leaveProofWithPeer(Runnable mayStop) {
+    handover.leave(mayStop);
+  }
+
+  /** Whether this process has given its proof away, and so must answer for no replica. */
+  public boolean hasSurrenderedProof() {
+    return handover.hasSurrendered();
   }
 
   /** Ends this broker, which cannot go on. */
@@ -359,6 +391,8 @@ public final class Membership {
       case ClusterRequest.RaiseFeatureLevel raise ->
           mapWriter.raiseFeatureLevel(raise.level(), raise.replyTo(done));
       case Register register -> mapWriter.register(register, register.replyTo(done));
+      case ClusterRequest.HoldProof hold -> handover.hold(hold, hold.replyTo(done));
+      case ClusterRequest.TakeProof take -> handover.give(take, take.replyTo(done));
       case ClusterRequest.ReadMap read -> mapWriter.readMap(read.replyTo(done));
       case ClusterRequest.SetDeparture order -> mapWriter.setDeparture(order, order.replyTo(done));
       case ClusterRequest.CreateAccessToken create ->
@@ -396,6 +430,7 @@ public final class Membership {
   private void beginToGossip(Loop loop) {
     new GossipBroadcaster(loop, members, gossipMessenger).start();
     rollbackCheck.start();
+    tenureStart.run();
     loop.defer(this::runRound);
     loop.everyAligned(ROUND, this::runRound);
   }

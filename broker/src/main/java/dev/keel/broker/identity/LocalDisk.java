@@ -16,7 +16,7 @@ public record LocalDisk(
     Loop diskLoop,
     WatermarkTracker watermarkTracker,
     DirectoryStamp stamp,
-    OffVolumeWatermark offVolume) {
+    LocalTenure tenure) {
 
   /** Each sign that the directory is a copy, with how an operator overrules it. */
   public List<String> doubts() {
@@ -25,11 +25,6 @@ public record LocalDisk(
       doubts.add(
           "Its files have been copied, or given an owner, mode or label. If you are sure that it is the latest, delete its file '%s' and restart."
               .formatted(DirectoryStamp.FILE));
-    }
-    if (offVolume.showsRollback()) {
-      doubts.add(
-          "This machine has seen it flush more. If you are restoring all brokers, you may delete %s and restart."
-              .formatted(offVolume.path()));
     }
     return doubts;
   }

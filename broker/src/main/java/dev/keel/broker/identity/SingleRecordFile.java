@@ -66,15 +66,7 @@ record SingleRecordFile<T>(String name, int version, Codec<T> codec) {
     }
   }
 
-  Optional<T> decodeIfIntact(Bytes file) {
-    try {
-      return Optional.of(decode(file));
-    } catch (DamageException damaged) {
-      return Optional.empty();
-    }
-  }
-
-  Bytes encode(T value) {
+  private Bytes encode(T value) {
     Bytes body = codec.encode(value);
     ByteBuffer file = ByteBuffer.allocate(HEADER_BYTES + body.length());
     file.putInt(0).putInt(version).put(body.buffer());

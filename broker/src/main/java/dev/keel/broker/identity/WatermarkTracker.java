@@ -12,7 +12,6 @@ import dev.keel.runtime.rpc.WatermarkExchange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  * check. Any thread may make it, and it then belongs to the control loop.
  *
  * <p>The peers' watermarks have files of their own. Saving them in the journal would raise this
- * broker's watermark, and an idle cluster would never stop writing. Each save also writes the
- * {@link OffVolumeWatermark}, so that covers all that two replicas alone have acknowledged.
+ * broker's watermark, and an idle cluster would never stop writing.
  */
 public final class WatermarkTracker implements DurableWatermarks {
   private static final Duration COLLECTION_PERIOD = Duration.ofMillis(200);
@@ -35,7 +33,6 @@ public final class WatermarkTracker implements DurableWatermarks {
   private record Waiter(Loop loop, Callback<Done> done) {}
 
   private final WatermarkFiles files;
-  private final OffVolumeWatermark offVolume;
   private final Loop diskLoop;
   private final Loop loop;
   private final LoopProgress data;
@@ -43,7 +40,6 @@ public final class WatermarkTracker implements DurableWatermarks {
   private final LoopWatermarkExchange onData;
   private final PeerWatermarks peerWatermarks = new PeerWatermarks();
   private final List<Waiter> awaitingSave = new ArrayList<>();
-  private @Nullable FlushWatermark savedOffVolume;
   private long collections;
   private boolean publishing;
   private boolean unsaved;
@@ -51,14 +47,8 @@ public final class WatermarkTracker implements DurableWatermarks {
 
   /** Blocks, to read the watermarks that earlier boots saved. {@code diskLoop} may block too. */
   public WatermarkTracker(
-      DiskIdentity identity,
-      Disk disk,
-      OffVolumeWatermark offVolume,
-      Loop diskLoop,
-      LoopProgress control,
-      LoopProgress data) {
+      DiskIdentity identity, Disk disk, Loop diskLoop, LoopProgress control, LoopProgress data) {
     this.files = new WatermarkFiles(disk);
-    this.offVolume = offVolume;
     this.diskLoop = diskLoop;
     this.loop = control.loop();
     this.data = data;
@@ -156,22 +146,16 @@ public final class WatermarkTracker implements DurableWatermarks {
     }
     List<Waiter> served = List.copyOf(awaitingSave);
     awaitingSave.clear();
-    // Null until the rollback check has passed, so a boot that waits leaves the evidence there.
-    FlushWatermark own = onControl.own();
-    if (!unsaved && Objects.equals(own, savedOffVolume)) {
+    if (!unsaved) {
       answer(served, true);
       return;
     }
-    List<FlushWatermark> watermarks = unsaved ? peerWatermarks.all() : List.of();
-    savedOffVolume = own;
+    List<FlushWatermark> watermarks = peerWatermarks.all();
     unsaved = false;
     saving = true;
     diskLoop.execute(
         () -> {
-          if (own != null) {
-            offVolume.write(own);
-          }
-          boolean saved = watermarks.isEmpty() || files.save(watermarks);
+          boolean saved = files.save(watermarks);
           answer(served, saved);
           loop.execute(
               () -> {

@@ -8,7 +8,8 @@ import dev.keel.broker.identity.DataDirectory;
 import dev.keel.broker.identity.DirectoryStamp;
 import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.broker.identity.LocalDisk;
-import dev.keel.broker.identity.OffVolumeWatermark;
+import dev.keel.broker.identity.LocalTenure;
+import dev.keel.broker.identity.ProofStore;
 import dev.keel.broker.identity.WatermarkTracker;
 import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.raft.api.Leadership;
@@ -44,14 +45,30 @@ import dev.keel.runtime.rpc.RpcServer;
 import dev.keel.runtime.rpc.ServerConnection;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
+import dev.keel.storage.journal.FlushProgress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A broker that is nothing but its membership, on a machine of its own. */
 final class MembershipNode {
+  private static final FlushProgress NO_JOURNAL =
+      new FlushProgress() {
+        @Override
+        public void watch(LongConsumer flushed, Runnable begun) {
+          flushed.accept(0);
+          begun.run();
+        }
+
+        @Override
+        public void stop(Runnable stopped) {
+          stopped.run();
+        }
+      };
+
   final Machine machine;
   final List<Failure> complaints = new ArrayList<>();
   final List<String> oldDisks = new ArrayList<>();
@@ -78,9 +95,15 @@ final class MembershipNode {
     DiskIdentity identity = directory.identity();
     Loop diskLoop = host.newLoop("disk");
     var talker = new WatermarkTracker.LoopProgress(loop, () -> 0);
-    var offVolume = new OffVolumeWatermark(host, identity);
-    var watermarkTracker =
-        new WatermarkTracker(identity, machine.disk(), offVolume, diskLoop, talker, talker);
+    var tenure =
+        new LocalTenure(
+            identity,
+            machine.disk(),
+            new ProofStore(machine.runDirectory()),
+            NO_JOURNAL,
+            loop,
+            diskLoop);
+    var watermarkTracker = new WatermarkTracker(identity, machine.disk(), diskLoop, talker, talker);
     var addresses =
         new Membership.Addresses(
             address, http(), Stream.of(seeds).map(MembershipNode::address).toList(), null, null);
@@ -94,13 +117,14 @@ final class MembershipNode {
                 diskLoop,
                 watermarkTracker,
                 new DirectoryStamp(machine.disk()),
-                offVolume),
+                tenure),
             addresses,
             VersionRange.FEATURE_LEVELS,
             new AccessListStore(Authenticator.disabled(), loop, machine.disk(), diskLoop),
             new MajorityProof(),
             complaints::add,
-            oldDisks::add);
+            oldDisks::add,
+            machine::kill);
     membership.onChange(announced::add);
     var server =
         new RpcServer(

@@ -119,6 +119,8 @@ public final class BrokerCommand implements Runnable {
   @Option(names = "--grpc", paramLabel = "ADDR", description = "HOST:PORT for gRPC. Default: none.")
   @Nullable Address grpc;
 
+  @Mixin RunDirectoryFlag runDirectory = new RunDirectoryFlag();
+
   @Mixin KafkaFlags kafka = new KafkaFlags();
 
   @Mixin TlsFlags tlsFlags = new TlsFlags();
@@ -198,6 +200,7 @@ public final class BrokerCommand implements Runnable {
     var broker =
         new LocalBroker(
             data,
+            runDirectory.prepare(),
             new BrokerSettings(
                 name,
                 zone == null ? null : new Zone(zone),

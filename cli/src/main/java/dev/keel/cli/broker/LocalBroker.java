@@ -10,12 +10,15 @@ import dev.keel.cli.metrics.MetricsEndpoint;
 import dev.keel.cli.terminal.CommandException;
 import dev.keel.common.Done;
 import dev.keel.runtime.DiskFullException;
+import dev.keel.runtime.RunDirectory;
 import dev.keel.runtime.access.Authenticator;
 import dev.keel.runtime.real.RealDisk;
 import dev.keel.runtime.real.RealHost;
+import dev.keel.runtime.real.RealRunDirectory;
 import dev.keel.runtime.real.tls.BrokerTls;
 import dev.keel.storage.space.DiskFullRetries;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -23,18 +26,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ExitCode;
 
-/** Runs this process's broker, and restarts it within the process if it quarantines its disk. */
+/** Runs this process's broker, and restarts it within the process when it asks for that. */
 final class LocalBroker implements ProcessSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(LocalBroker.class);
 
-  private record Boot(RealHost host, RealDisk disk) {
+  private record Boot(RealHost host, RealDisk disk, Optional<RealRunDirectory> runDirectory) {
     void end() {
       host.close();
       disk.close();
+      runDirectory.ifPresent(RealRunDirectory::close);
     }
   }
 
   private final Path data;
+  private final Optional<Path> runDirectory;
   private final BrokerSettings settings;
   private final @Nullable BrokerTls tls;
   private final Authenticator authenticator;
@@ -46,6 +51,7 @@ final class LocalBroker implements ProcessSupervisor {
   /** {@code stop} is failed if the broker cannot go on. */
   LocalBroker(
       Path data,
+      Optional<Path> runDirectory,
       BrokerSettings settings,
       @Nullable BrokerTls tls,
       Authenticator authenticator,
@@ -54,6 +60,7 @@ final class LocalBroker implements ProcessSupervisor {
     this.authenticator = authenticator;
     this.metrics = metrics;
     this.data = data;
+    this.runDirectory = runDirectory;
     this.settings = settings;
     this.tls = tls;
     this.stop = stop;
@@ -108,10 +115,20 @@ final class LocalBroker implements ProcessSupervisor {
       boot.end();
     }
     boot =
-        new Boot(new RealHost("keel", LocalBroker::halt, metrics.host(), tls), RealDisk.open(data));
+        new Boot(
+            new RealHost("keel", LocalBroker::halt, metrics.host(), tls),
+            RealDisk.open(data),
+            runDirectory.map(path -> new RealRunDirectory(path, data)));
     boot.disk().timeFlushes(metrics.host()::flushed);
     node =
-        BrokerNode.start(boot.host(), boot.disk(), settings, authenticator, metrics.broker(), this);
+        BrokerNode.start(
+            boot.host(),
+            boot.disk(),
+            boot.runDirectory().map(RunDirectory.class::cast).orElse(RunDirectory.NONE),
+            settings,
+            authenticator,
+            metrics.broker(),
+            this);
   }
 
   /** After a failed flush or a broken invariant, nothing in memory can be trusted. */

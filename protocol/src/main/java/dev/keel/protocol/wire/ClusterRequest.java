@@ -13,6 +13,7 @@ import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.ContinuityProof;
 import dev.keel.protocol.cluster.Departure;
 import dev.keel.protocol.cluster.DiskHistory;
 import dev.keel.protocol.cluster.DiskId;
@@ -173,6 +174,18 @@ public sealed interface ClusterRequest<R> extends Request<R> {
   record PullMap(
       DiskHistory history, boolean first, long epoch, boolean ofAStranger, boolean copied)
       implements ClusterRequest<ClusterMap>, BetweenBrokers {}
+
+  /** A stopping broker asks a peer to {@link TakeProof take} its continuity proof, and hold it. */
+  @Tag(570)
+  record HoldProof(Broker owner) implements ClusterRequest<Done>, BetweenBrokers {}
+
+  /**
+   * Asks for a disk's continuity proof, which the callee deletes before it replies. It fails with
+   * {@code CONFLICT} if the callee has none to give.
+   */
+  @Tag(571)
+  record TakeProof(DiskId disk, BrokerId taker)
+      implements ClusterRequest<ContinuityProof>, BetweenBrokers {}
 
   /** Asks the root's leader to raise the feature level to at least {@code level}. */
   @Tag(530)

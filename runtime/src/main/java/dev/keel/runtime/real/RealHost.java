@@ -3,7 +3,6 @@ package dev.keel.runtime.real;
 import dev.keel.protocol.Invariant;
 import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
-import dev.keel.runtime.MachineFile;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.real.tls.TlsContext;
 import java.time.Duration;
@@ -85,15 +84,6 @@ public final class RealHost implements Host, AutoCloseable {
   @Override
   public Network network() {
     return network;
-  }
-
-  @Override
-  public MachineFile machineFile(String name) {
-    return new TimeLimitedFile(
-        new CacheFile(CacheFile.defaultDirectory(), name),
-        new DaemonThreadFactory(threadPrefix + "-cache-file"),
-        TimeLimitedFile.READ_LIMIT,
-        TimeLimitedFile.WRITE_LIMIT);
   }
 
   /**

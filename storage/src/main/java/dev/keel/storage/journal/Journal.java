@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>On a full disk a group waits, and is written again at the same offset, with any units that
  * have come since. If only its watermark found no room, only that is written again.
  */
-public final class Journal {
+public final class Journal implements FlushProgress {
 
   /** Watches what is flushed, on the journal's loop. */
   public interface Observer {
@@ -65,6 +65,8 @@ public final class Journal {
   private long flushedUnits;
   private boolean spareRequested;
   private boolean awaitingFreeSpace;
+  private boolean stopped;
+  private LongConsumer watcher = units -> {};
 
   /** Carries on from where a replay ended. */
   public Journal(
@@ -99,7 +101,7 @@ public final class Journal {
    */
   public OptionalLong rollNow() {
     // Units that are half written here must be finished here, or a recovery would find them twice.
-    if (awaitingFreeSpace) {
+    if (awaitingFreeSpace || stopped) {
       return OptionalLong.empty();
     }
     try {
@@ -109,6 +111,25 @@ public final class Journal {
     } catch (DiskFullException e) {
       return OptionalLong.empty();
     }
+  }
+
+  @Override
+  public void watch(LongConsumer flushed, Runnable begun) {
+    loop.execute(
+        () -> {
+          watcher = flushed;
+          flushed.accept(flushedUnits);
+          begun.run();
+        });
+  }
+
+  @Override
+  public void stop(Runnable then) {
+    loop.execute(
+        () -> {
+          stopped = true;
+          then.run();
+        });
   }
 
   /**
@@ -130,6 +151,9 @@ public final class Journal {
   }
 
   private void commit() {
+    if (stopped) {
+      return;
+    }
     try {
       if (written.isEmpty()) {
         written = write(current != null ? current : moveToNewFile());
@@ -141,6 +165,7 @@ public final class Journal {
     }
     awaitingFreeSpace = false;
     flushedUnits += written.size();
+    watcher.accept(flushedUnits);
     written.forEach(observer::onFlushed);
     List<Submission> flushed = waiting.subList(0, written.size());
     written = List.of();

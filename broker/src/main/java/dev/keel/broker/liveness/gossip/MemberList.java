@@ -9,6 +9,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.MemberState;
 import dev.keel.protocol.cluster.MemberState.Health;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.VnodeId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -205,6 +206,10 @@ public final class MemberList {
     if (!condition.equals(self.condition())) {
       become(self.withCondition(condition));
     }
+  }
+
+  public void serveIn(Tenure tenure) {
+    become(self.withTenure(tenure));
   }
 
   public void endRound() {

@@ -8,6 +8,7 @@ import dev.keel.broker.monitoring.BrokerMetrics;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.VersionRange;
+import dev.keel.runtime.RunDirectory;
 import dev.keel.runtime.access.Authenticator;
 import dev.keel.runtime.real.HostObserver;
 import dev.keel.runtime.real.RealDisk;
@@ -59,6 +60,7 @@ record EmbeddedBroker(RealHost host, RealDisk disk) implements AutoCloseable {
         BrokerNode.start(
             broker.host,
             broker.disk,
+            RunDirectory.NONE,
             settings,
             Authenticator.disabled(),
             BrokerMetrics.in(new PrometheusRegistry()),

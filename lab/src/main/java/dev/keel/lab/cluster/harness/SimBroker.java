@@ -222,6 +222,7 @@ public final class SimBroker {
           BrokerNode.start(
               machine.start(),
               machine.disk(),
+              machine.runDirectory(),
               settings,
               new Authenticator(bootstrapTokens),
               metrics,

@@ -57,7 +57,6 @@ class OrphanCommandsIT {
     Folders.copy(backup, restored);
     // A snapshot of the whole machine would not be known for a copy either.
     Folders.delete(restored.resolve(DirectoryStamp.FILE));
-    Folders.delete(cluster.cache());
     cluster.restart(0);
     cluster.restart(2);
     cluster.awaitServing();

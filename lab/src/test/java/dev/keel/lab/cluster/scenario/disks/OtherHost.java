@@ -48,6 +48,7 @@ final class OtherHost implements ProcessSupervisor {
         BrokerNode.start(
             machine.start(),
             machine.disk(),
+            machine.runDirectory(),
             settings,
             Authenticator.disabled(),
             BrokerMetrics.in(new PrometheusRegistry()),

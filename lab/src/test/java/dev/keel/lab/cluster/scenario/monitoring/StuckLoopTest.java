@@ -15,8 +15,8 @@ import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.result.Failure;
 import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
-import dev.keel.runtime.MachineFile;
 import dev.keel.runtime.Network;
+import dev.keel.runtime.RunDirectory;
 import dev.keel.runtime.access.Authenticator;
 import dev.keel.runtime.real.RealDisk;
 import dev.keel.runtime.real.RealHost;
@@ -73,11 +73,6 @@ class StuckLoopTest {
           }
 
           @Override
-          public MachineFile machineFile(String name) {
-            return real.machineFile(name);
-          }
-
-          @Override
           public Network network() {
             return real.network();
           }
@@ -106,6 +101,7 @@ class StuckLoopTest {
     return BrokerNode.start(
         host,
         disk,
+        RunDirectory.NONE,
         settings,
         Authenticator.disabled(),
         BrokerMetrics.in(new PrometheusRegistry()),
