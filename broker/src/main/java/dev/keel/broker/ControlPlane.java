@@ -25,6 +25,7 @@ import dev.keel.broker.vnode.VnodeHost;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.BrokerCondition;
 import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.ClusterLineage;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Era;
@@ -91,6 +92,7 @@ final class ControlPlane implements RpcHandler {
   private final FairQueue heartbeats;
   private final FairQueue routeRequests;
   private final RpcServer server;
+  private final AnnouncedLineage lineage;
   private @Nullable ClusterView view;
 
   ControlPlane(
@@ -121,6 +123,7 @@ final class ControlPlane implements RpcHandler {
     RetryBudget retries = new RetryBudget(loop);
     PeerEventLog peerLog = new PeerEventLog(loop, self, peers, metrics.events());
     this.loop = loop;
+    this.lineage = new AnnouncedLineage(membership.mapStore().current());
     this.self = self;
     this.metrics = metrics;
     this.membership = membership;
@@ -368,6 +371,11 @@ final class ControlPlane implements RpcHandler {
   }
 
   @Override
+  public @Nullable ClusterLineage lineage() {
+    return lineage.current();
+  }
+
+  @Override
   public void onClosed(ServerConnection caller) {
     watcher.closed(caller);
   }
@@ -391,6 +399,7 @@ final class ControlPlane implements RpcHandler {
         Era.of(next.map().epoch()).isAfter(view == null ? Era.FIRST : Era.of(view.map().epoch()));
     boolean isFirst = view == null;
     view = next;
+    lineage.serveWith(next.map());
     router.update(next);
     quorumGate.update(next.map());
     watcher.update(next.map());

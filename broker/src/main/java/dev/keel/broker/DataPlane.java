@@ -25,6 +25,7 @@ import dev.keel.broker.segment.SegmentWriters;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.ClusterLineage;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
@@ -105,6 +106,7 @@ final class DataPlane implements RpcHandler {
   private final FairQueue descriptions;
   private final @Nullable AccessEnforcer enforcer;
   private final RpcServer server;
+  private final AnnouncedLineage lineage;
   private final PeerWatcher watcher;
   private @Nullable ClusterView view;
   private int absences;
@@ -135,6 +137,7 @@ final class DataPlane implements RpcHandler {
         new ConnectionPool(
             loop, network, Plane.CONTROL, identity.disk(), secret, watermarks, directory);
     this.loop = loop;
+    this.lineage = new AnnouncedLineage(identity.map());
     this.network = network;
     this.proof = proof;
     this.quorumGate = new QuorumGate(loop, identity.disk(), proof, peers);
@@ -206,6 +209,7 @@ final class DataPlane implements RpcHandler {
             && view.map().epoch() < next.map().ring().lastRecoveryEpoch();
     boolean givenUp = view != null && wasGivenUp(view.map().epoch(), next.map());
     view = next;
+    lineage.serveWith(next.map());
     router.update(next);
     quorumGate.update(next.map());
     if (recovered) {
@@ -301,6 +305,11 @@ final class DataPlane implements RpcHandler {
       ServerConnection caller, DiskId to, Connection.Handler farEnd) {
     Address address = view == null ? null : view.addressOf(to).orElse(null);
     return address == null ? null : network.connect(loop, address, Plane.CLIENTS, farEnd);
+  }
+
+  @Override
+  public @Nullable ClusterLineage lineage() {
+    return lineage.current();
   }
 
   @Override

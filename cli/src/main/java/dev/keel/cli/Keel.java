@@ -5,6 +5,7 @@ import dev.keel.cli.admin.GroupCommands;
 import dev.keel.cli.admin.TokenCommands;
 import dev.keel.cli.admin.TopicCommands;
 import dev.keel.cli.broker.BrokerCommand;
+import dev.keel.cli.broker.RestoreCommand;
 import dev.keel.cli.certs.CertsCommand;
 import dev.keel.cli.dev.DevCommand;
 import dev.keel.cli.records.ConsumeCommand;
@@ -37,6 +38,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       DevCommand.class,
       BrokerCommand.class,
+      RestoreCommand.class,
       CertsCommand.class,
       ClusterCommands.class,
       TopicCommands.class,

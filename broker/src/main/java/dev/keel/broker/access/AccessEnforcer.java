@@ -4,6 +4,7 @@ import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.access.Permission;
 import dev.keel.protocol.access.ResourceType;
 import dev.keel.protocol.access.Right;
+import dev.keel.protocol.cluster.ClusterLineage;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
@@ -124,6 +125,11 @@ public final class AccessEnforcer implements RpcHandler {
     } else if (notice instanceof Notice.Subscribe subscribe) {
       caller.tell(new Notice.End(subscribe.stream(), refusal));
     }
+  }
+
+  @Override
+  public @Nullable ClusterLineage lineage() {
+    return next.lineage();
   }
 
   @Override

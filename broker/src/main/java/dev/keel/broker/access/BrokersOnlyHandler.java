@@ -2,6 +2,7 @@ package dev.keel.broker.access;
 
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.access.AccessSecret;
+import dev.keel.protocol.cluster.ClusterLineage;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
@@ -37,6 +38,11 @@ public record BrokersOnlyHandler(Authenticator authenticator, RpcHandler next)
     if (caller.broker() != null) {
       next.onNotice(caller, notice);
     }
+  }
+
+  @Override
+  public @Nullable ClusterLineage lineage() {
+    return next.lineage();
   }
 
   @Override

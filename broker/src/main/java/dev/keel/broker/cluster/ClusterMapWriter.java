@@ -75,8 +75,9 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
   @Override
   public void lead(Leadership<RootCommand, ClusterMap> won) {
     leadership = won;
-    if (state.map() != null) {
-      mapStore.offer(state.map());
+    ClusterMap saved = mapStore.current();
+    if (saved != null) {
+      mapStore.offer(committedMap(saved));
     }
     if (state.termsSinceLastSkip(won.term()) >= TermGaps.SHORTEST) {
       propose(new RootCommand.SkipEpochs(), Callback.ignore());
@@ -182,10 +183,14 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
     if (saved == null || leadership == null) {
       done.fail(notLeader());
     } else {
-      // Until something has been committed, the saved map is the initial one.
-      leadership.readIndex(
-          done.delegateFailure(term -> done.ok(Objects.requireNonNullElse(state.map(), saved))));
+
+      leadership.readIndex(done.delegateFailure(term -> done.ok(committedMap(saved))));
     }
+  }
+
+  /** Until something has been committed, the saved map is the initial one. */
+  private ClusterMap committedMap(ClusterMap saved) {
+    return Objects.requireNonNullElse(state.map(), saved).following(saved.lineage());
   }
 
   void setDeparture(ClusterRequest.SetDeparture order, Callback<ClusterMap> done) {
@@ -271,12 +276,14 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
   }
 
   /**
-   * So is the initial map, and one whose entry a late rollback has taken back. Brokers would adopt
-   * no map before it. Otherwise this leader has been deposed, and can commit nothing.
+   * So is the initial map, that of a declared restore, and one whose entry a late rollback has
+   * taken back. Brokers would adopt no map before it. Otherwise this leader has been deposed, and
+   * can commit nothing.
    */
   private boolean isAheadOfTheLog(ClusterMap saved) {
     ClusterMap logged = state.map();
     return logged == null
+        || !logged.lineage().origin().equals(saved.lineage().origin())
         || (logged.epoch() < saved.epoch()
             && !Era.of(saved.epoch()).isAfter(Era.of(logged.epoch())));
   }

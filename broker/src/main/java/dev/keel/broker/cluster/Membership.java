@@ -8,12 +8,14 @@ import dev.keel.broker.cluster.bootstrap.ClusterInitializer;
 import dev.keel.broker.cluster.bootstrap.RollbackWitness;
 import dev.keel.broker.cluster.bootstrap.RunningCopyCheck;
 import dev.keel.broker.cluster.bootstrap.StartupRollbackCheck;
+import dev.keel.broker.cluster.bootstrap.SupersededCheck;
 import dev.keel.broker.cluster.bootstrap.TermGaps;
 import dev.keel.broker.cluster.map.ClusterMapStore;
 import dev.keel.broker.cluster.map.RootCommand;
 import dev.keel.broker.cluster.map.RootState;
 import dev.keel.broker.cluster.tenure.ProofHandover;
 import dev.keel.broker.cluster.tenure.TenureStart;
+import dev.keel.broker.identity.DeclaredRestore;
 import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.broker.identity.LocalDisk;
 import dev.keel.broker.identity.LocalTenure;
@@ -110,6 +112,7 @@ public final class Membership {
       @Nullable KafkaEndpoint kafka) {}
 
   private final DiskIdentity identity;
+  private final boolean isDeclaredCopy;
   private final WatermarkTracker watermarkTracker;
   private final AccessListStore accessList;
   private final Consumer<Failure> onMustStop;
@@ -136,6 +139,7 @@ public final class Membership {
   private final ClusterMapWriter mapWriter;
   private final BrokerRegistration registration;
   private final Set<DiskId> comparingMaps = new HashSet<>();
+
   private BrokerCondition declared = BrokerCondition.HEALTHY;
 
   /**
@@ -199,7 +203,6 @@ public final class Membership {
             calls,
             addresses.seeds(),
             identity.history(),
-            !localDisk.doubts().isEmpty(),
             rollbackCheck::hasPassed,
             rollbackCheck::stopAsFenced);
     minorityDetector = new MinorityDetector(loop, members, rosterPeers, gossipMessenger);
@@ -224,6 +227,11 @@ public final class Membership {
     handover = new ProofHandover(loop, tenure, members, rosterPeers, calls);
     tenureStart = new TenureStart(loop, tenure, members, rosterPeers, handover);
     rollbackCheck.whenPassed(tenureStart::beginCountdown);
+    
+    var restore = new DeclaredRestore(localDisk.disk());
+    isDeclaredCopy = restore.isPending();
+    rollbackCheck.whenPassed(() -> localDisk.diskLoop().execute(restore::complete));
+    connections.listen(new SupersededCheck(mapStore, onMustStop));
     mapStore.onMustStop(onMustStop);
     mapStore.onChange(() -> members.announce(false));
     mapStore.onChange(minorityDetector::rosterChanged);
@@ -497,7 +505,10 @@ public final class Membership {
 
   private Result<ClusterView> initializedView() {
     ClusterView view = view();
-    return view != null ? Result.ok(view) : Result.failed(NO_CLUSTER);
+    // A client would keep to the id of a copy that was declared alone, or under a wrong name.
+    return view == null || (isDeclaredCopy && !rollbackCheck.hasPassed())
+        ? Result.failed(NO_CLUSTER)
+        : Result.ok(view);
   }
 
   private Optional<Address> addressOf(DiskId disk) {

@@ -62,20 +62,23 @@ record RecoveredMap(ClusterMap map, RootRecoveryPlan plan) {
     List<DiskId> replicas = chooseReplicas(next, view, self, answering);
     ReplicaSet root =
         next.root().recreated(replicas, era.firstEpoch(), highestTerm(latest, answers, era));
+    List<BrokerId> replaced = idsOf(roster, entry -> latest.broker(entry.disk()).isEmpty());
     return Result.ok(
         new RecoveredMap(
             next.withReplicaSets(Map.of(VnodeId.ROOT, root)).inEpoch(era.firstEpoch()),
             new RootRecoveryPlan(
                 idsOf(roster, entry -> replicas.contains(entry.disk())),
                 silent,
-                idsOf(roster, entry -> latest.broker(entry.disk()).isEmpty()))));
+                replaced,
+                2 * (silent.size() + replaced.size()) >= roster.size())));
   }
 
   static ClusterMap latestMap(ClusterMap own, List<RootRemains> answers) {
     return Stream.concat(
             Stream.of(own), answers.stream().flatMap(each -> Stream.ofNullable(each.map())))
         .max(Comparator.comparingLong(ClusterMap::epoch))
-        .orElseThrow();
+        .orElseThrow()
+        .following(own.lineage());
   }
 
   /** Only an empty disk takes a silent one's place. Any other has been removed or replaced. */

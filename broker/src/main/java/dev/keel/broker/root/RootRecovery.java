@@ -12,6 +12,7 @@ import dev.keel.protocol.access.AccessList;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerLiveness;
+import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Era;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,7 +44,8 @@ import org.slf4j.LoggerFactory;
  *   <li>Most of the roster promise a new era, durably, and say again what they have. From then on
  *       they take no map and no move from an earlier one, so of two recoveries the later wins.
  *   <li>It saves the merged list of access tokens, and then the first map of the era. Gossip
- *       spreads that, and it ends every replica of the old root.
+ *       spreads that, and it ends every replica of the old root. If half of the roster's disks took
+ *       no part, they may go on by themselves, so the map has a new cluster id.
  *   <li>The map makes this broker the survivor, whose log begins with that map and those tokens.
  * </ol>
  *
@@ -57,10 +60,12 @@ public final class RootRecovery {
 
   private final Membership membership;
   private final TimedCalls calls;
+  private final RandomGenerator random;
   private boolean running;
 
   public RootRecovery(Loop loop, Membership membership) {
     this.membership = membership;
+    this.random = loop.random();
     this.calls = new TimedCalls(loop, membership.connections());
   }
 
@@ -135,7 +140,9 @@ public final class RootRecovery {
   private void publish(RecoveredMap recovered, Callback<RootRecoveryPlan> done) {
     ClusterMapStore mapStore = membership.mapStore();
     mapStore.offer(
-        recovered.map(),
+        recovered.plan().newClusterId()
+            ? recovered.map().forkedAs(new ClusterId(random.nextLong()))
+            : recovered.map(),
         () -> {
           if (mapStore.epoch() < recovered.map().epoch()) {
             done.refuse(ErrorCode.UNAVAILABLE, "Another recovery of the root has begun.");
@@ -158,7 +165,10 @@ public final class RootRecovery {
             .toList();
     var request =
         new Request.SurveyRoot(
-            view.map().id(), promise, view.map().epoch(), membership.accessList().version());
+            view.map().lineage().origin(),
+            promise,
+            view.map().epoch(),
+            membership.accessList().version());
     Gather.<Address, RootRemains>each(
         addresses,
         (address, answer) -> calls.call(address, request, PATIENCE, answer),

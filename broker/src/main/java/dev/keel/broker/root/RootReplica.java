@@ -108,7 +108,8 @@ public final class RootReplica implements RoleListener<RootCommand, ClusterMap> 
     if (controller == null) {
       done.fail(Failure.notLeader(raft.likelyLeaderOf(VnodeId.ROOT)));
     } else {
-      new VnodeRecoveryPlanner(membership, requireNonNull(membership.view())).answer(request, done);
+      new VnodeRecoveryPlanner(membership, requireNonNull(membership.view()), loop.random())
+          .answer(request, done);
     }
   }
 

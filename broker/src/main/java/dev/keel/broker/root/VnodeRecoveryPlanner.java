@@ -3,6 +3,7 @@ package dev.keel.broker.root;
 import dev.keel.broker.cluster.Membership;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,8 +46,10 @@ final class VnodeRecoveryPlanner {
   private final Membership membership;
   private final ClusterView view;
   private final ClusterMap map;
+  private final RandomGenerator random;
 
-  VnodeRecoveryPlanner(Membership membership, ClusterView view) {
+  VnodeRecoveryPlanner(Membership membership, ClusterView view, RandomGenerator random) {
+    this.random = random;
     this.membership = membership;
     this.view = view;
     this.map = view.map();
@@ -188,9 +192,23 @@ final class VnodeRecoveryPlanner {
         vnodes.stream()
             .flatMap(id -> lostHostsOf(map.ring().find(id).orElseThrow()).stream())
             .toList();
-    return map.withRing(ring)
-        .withRoster(map.roster().stream().filter(broker -> !lost.contains(broker.disk())).toList())
-        .inNextEpoch();
+    ClusterMap next =
+        map.withRing(ring)
+            .withRoster(
+                map.roster().stream().filter(broker -> !lost.contains(broker.disk())).toList())
+            .inNextEpoch();
+    return isHalfGone() ? next.forkedAs(new ClusterId(random.nextLong())) : next;
+  }
+
+  /** So many may go on by themselves. Those that an earlier recovery has shut out do not count. */
+  private boolean isHalfGone() {
+    long gone =
+        map.givenUpAfter(map.lineage().lastRecoveryEpoch()).stream()
+            .map(ClusterMap.FormerDisk::disk)
+            .distinct()
+            .filter(disk -> view.isGone(disk) && map.uses(disk) && map.fencedSince(disk) == 0)
+            .count();
+    return 2 * gone >= map.roster().size();
   }
 
   private Vnode recovered(Vnode vnode, List<DiskId> replicas) {

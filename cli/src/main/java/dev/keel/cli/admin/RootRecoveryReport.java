@@ -9,10 +9,18 @@ import java.util.List;
 
 /** What {@code keel cluster recover root} has done, or would do. */
 record RootRecoveryReport(
-    boolean recovered, List<String> replicas, List<String> silent, List<String> replaced) {
+    boolean recovered,
+    List<String> replicas,
+    List<String> silent,
+    List<String> replaced,
+    boolean newClusterId) {
   static RootRecoveryReport of(RootRecoveryPlan plan, boolean recovered) {
     return new RootRecoveryReport(
-        recovered, names(plan.replicas()), names(plan.silent()), names(plan.replaced()));
+        recovered,
+        names(plan.replicas()),
+        names(plan.silent()),
+        names(plan.replaced()),
+        plan.newClusterId());
   }
 
   /** Fails afterwards, if it is only a plan. */
@@ -21,7 +29,10 @@ record RootRecoveryReport(
         new TextTable()
             .row("New replicas of the root", commas(replicas))
             .row("Brokers that did not answer", commas(silent))
-            .row("Disks given up for empty ones", commas(replaced));
+            .row("Disks given up for empty ones", commas(replaced))
+            .row(
+                "The cluster's id",
+                newClusterId ? "changes, as half of the disks are missing" : "stays");
     output.print(
         this,
         facts

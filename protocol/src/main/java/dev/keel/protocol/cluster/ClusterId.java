@@ -4,7 +4,7 @@ import java.util.HexFormat;
 
 /**
  * A cluster's identity, drawn at random when it is initialized, so that two clusters are never
- * mistaken for one.
+ * mistaken for one. It changes at a {@linkplain ClusterLineage fork}.
  */
 public record ClusterId(long value) {
   @Override

@@ -20,9 +20,10 @@ import org.jspecify.annotations.Nullable;
  * @param featureLevel a broker writes nothing that a build of this level could not read. It only
  *     rises, when an operator asks
  * @param departures the roster's disks that an operator is draining
- * @param former the last disks to leave the roster, oldest first. A restore of all brokers begins a
+ * @param former the last disks to leave the roster, oldest first. An undeclared restore begins a
  *     second history with the same id and the same epochs, and these tell the two apart
  * @param losses the roster's disks that have ever been lost, each as of its latest loss
+ * @param forks the changes of the cluster's id
  */
 public record ClusterMap(
     ClusterId id,
@@ -35,7 +36,8 @@ public record ClusterMap(
     int featureLevel,
     Map<DiskId, Departure> departures,
     List<FormerDisk> former,
-    List<FormerDisk> losses) {
+    List<FormerDisk> losses,
+    List<ClusterLineage.Fork> forks) {
   /** A disk that has left the roster or been lost, and the last epoch before that. */
   public record FormerDisk(DiskId disk, long lastEpoch) {
     /** Whether this is news to that disk, if it has the map of that epoch. */
@@ -56,6 +58,10 @@ public record ClusterMap(
   public ClusterMap {
     roster = Roster.of(roster);
     lost = DiskIndexedList.ofDisks(lost);
+  }
+
+  public ClusterLineage lineage() {
+    return new ClusterLineage(id, forks);
   }
 
   public Optional<Broker> broker(DiskId disk) {
@@ -254,7 +260,8 @@ public record ClusterMap(
         featureLevel,
         departures,
         former,
-        losses);
+        losses,
+        forks);
   }
 
   /** A disk that leaves the roster is no longer lost or departing. */
@@ -282,7 +289,8 @@ public record ClusterMap(
         featureLevel,
         Collections.unmodifiableMap(stillDeparting),
         List.copyOf(left.subList(Math.max(0, left.size() - MAX_FORMER_DISKS), left.size())),
-        losses.stream().filter(loss -> next.find(loss.disk()) != null).toList());
+        losses.stream().filter(loss -> next.find(loss.disk()) != null).toList(),
+        forks);
   }
 
   /** For a client. Kafka's listeners name topics, which its token may have no right to know. */
@@ -302,7 +310,8 @@ public record ClusterMap(
         featureLevel,
         departures,
         former,
-        losses);
+        losses,
+        forks);
   }
 
   public ClusterMap withLost(List<DiskId> disks) {
@@ -323,12 +332,24 @@ public record ClusterMap(
         featureLevel,
         departures,
         former,
-        latest);
+        latest,
+        forks);
   }
 
   public ClusterMap withFeatureLevel(int level) {
     return new ClusterMap(
-        id, epoch, maxRecordBytes, roster, root, ring, lost, level, departures, former, losses);
+        id,
+        epoch,
+        maxRecordBytes,
+        roster,
+        root,
+        ring,
+        lost,
+        level,
+        departures,
+        former,
+        losses,
+        forks);
   }
 
   /** The highest feature level that every serving broker can speak. */
@@ -354,7 +375,34 @@ public record ClusterMap(
         featureLevel,
         Collections.unmodifiableMap(next),
         former,
-        losses);
+        losses,
+        forks);
+  }
+
+  public ClusterMap with(ClusterLineage lineage) {
+    return new ClusterMap(
+        lineage.id(),
+        epoch,
+        maxRecordBytes,
+        roster,
+        root,
+        ring,
+        lost,
+        featureLevel,
+        departures,
+        former,
+        losses,
+        lineage.forks());
+  }
+
+  /** This map as the first of a new cluster, which a recovery has made. */
+  public ClusterMap forkedAs(ClusterId next) {
+    return with(lineage().recoveredAs(next, epoch));
+  }
+
+  /** For a map from a Raft log, which a declared restore leaves with the earlier id. */
+  public ClusterMap following(ClusterLineage saved) {
+    return saved.supersedes(lineage()) ? with(saved) : this;
   }
 
   public ClusterMap inNextEpoch() {
@@ -373,6 +421,7 @@ public record ClusterMap(
         featureLevel,
         departures,
         former,
-        losses);
+        losses,
+        forks);
   }
 }

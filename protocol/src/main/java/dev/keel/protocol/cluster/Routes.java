@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param brokers those that were asked for, the arcs' replicas, and the watchers of both
  */
 public record Routes(
-    ClusterId cluster,
+    ClusterLineage lineage,
     long epoch,
     int maxRecordBytes,
     boolean inMinority,
@@ -65,7 +65,7 @@ public record Routes(
                         .stream())
             .toList();
     return new Routes(
-        map.id(), map.epoch(), map.maxRecordBytes(), view.inMinority(), arcs, brokers);
+        map.lineage(), map.epoch(), map.maxRecordBytes(), view.inMinority(), arcs, brokers);
   }
 
   /** The routes to every vnode and every broker. */

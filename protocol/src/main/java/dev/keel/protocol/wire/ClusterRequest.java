@@ -168,11 +168,9 @@ public sealed interface ClusterRequest<R> extends Request<R> {
    *     would be: without a roster it could never check its disk
    * @param epoch of the caller's map
    * @param ofAStranger whether that map has no record of the peer, which a restore may have missed
-   * @param copied whether the caller shows signs of being a copy, and has yet to pass its check
    */
   @Tag(510)
-  record PullMap(
-      DiskHistory history, boolean first, long epoch, boolean ofAStranger, boolean copied)
+  record PullMap(DiskHistory history, boolean first, long epoch, boolean ofAStranger)
       implements ClusterRequest<ClusterMap>, BetweenBrokers {}
 
   /** A stopping broker asks a peer to {@link TakeProof take} its continuity proof, and hold it. */

@@ -3,6 +3,8 @@ package dev.keel.protocol.wire;
 import dev.keel.common.Bytes;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.access.AccessSecret;
+import dev.keel.protocol.cluster.ClusterId;
+import dev.keel.protocol.cluster.ClusterLineage;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.cluster.VersionRange;
@@ -23,6 +25,7 @@ public sealed interface Frame
         Frame.Hearing,
         Frame.Flushed,
         Frame.Tunnel,
+        Frame.Forked,
         Notice {
   Codec<Frame> CODEC = Codec.of(Frame.class);
 
@@ -34,6 +37,7 @@ public sealed interface Frame
    * @param secret a client's access token, which holds for all that it sends on this connection
    * @param seen the boot that last welcomed a client here
    * @param padding tests that the path carries full packets
+   * @param cluster the caller's, if it knows that
    */
   @Tag(1)
   record Hello(
@@ -42,7 +46,8 @@ public sealed interface Frame
       VersionRange versions,
       @Nullable AccessSecret secret,
       @Nullable FlushWatermark seen,
-      Bytes padding)
+      Bytes padding,
+      @Nullable ClusterId cluster)
       implements Frame {
     public Hello(@Nullable DiskId from, @Nullable DiskId to) {
       this(from, to, VersionRange.PROTOCOL, null);
@@ -53,11 +58,11 @@ public sealed interface Frame
         @Nullable DiskId to,
         VersionRange versions,
         @Nullable AccessSecret secret) {
-      this(from, to, versions, secret, null, Bytes.EMPTY);
+      this(from, to, versions, secret, null, Bytes.EMPTY, null);
     }
 
     public Hello paddedWith(Bytes padding) {
-      return new Hello(from, to, versions, secret, seen, padding);
+      return new Hello(from, to, versions, secret, seen, padding, cluster);
     }
   }
 
@@ -67,13 +72,18 @@ public sealed interface Frame
    * @param boot the start of this boot, for a client's next hello
    * @param restored whether the disk has been restored from before the boot that the client saw
    * @param padding the hello's, which tests the path back
+   * @param lineage that of the broker's cluster, if it has one
    */
   @Tag(2)
   record Welcome(
-      VersionRange versions, @Nullable FlushWatermark boot, boolean restored, Bytes padding)
+      VersionRange versions,
+      @Nullable FlushWatermark boot,
+      boolean restored,
+      Bytes padding,
+      @Nullable ClusterLineage lineage)
       implements Frame {
     public Welcome(VersionRange versions) {
-      this(versions, null, false, Bytes.EMPTY);
+      this(versions, null, false, Bytes.EMPTY, null);
     }
 
     public Welcome() {
@@ -114,4 +124,8 @@ public sealed interface Frame
    */
   @Tag(11)
   record Tunnel(Hello hello) implements Frame {}
+
+  /** From a broker, ahead of its next frame: the lineage in its {@link Welcome} has changed. */
+  @Tag(15)
+  record Forked(ClusterLineage lineage) implements Frame {}
 }

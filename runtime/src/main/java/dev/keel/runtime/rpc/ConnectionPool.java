@@ -4,6 +4,7 @@ import dev.keel.common.Bytes;
 import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.ClusterLineage;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
@@ -55,8 +56,13 @@ public final class ConnectionPool {
 
     default void hear(DiskId peer, Notice notice) {}
 
-    /** The cluster has been restored from a backup, so its terms and epochs have gone back. */
+    /**
+     * The cluster has been restored, or has a new id, so its terms and epochs may have gone back.
+     */
     default void restored() {}
+
+    /** A broker has told its lineage. It may have been called by its address. */
+    default void met(ClusterLineage lineage) {}
   }
 
   private record Entry(PeerConnection connection, @Nullable WatcherSubscription subscription) {}
@@ -109,6 +115,7 @@ public final class ConnectionPool {
             timeouts,
             slowness,
             new SeenBoots(),
+            directory,
             listeners);
     this.directory = directory;
     listen(
@@ -116,6 +123,11 @@ public final class ConnectionPool {
           @Override
           public void down(DiskId peer) {
             endSubscriptionsAt(connection(peer));
+          }
+
+          @Override
+          public void restored() {
+            List.copyOf(all).forEach(entry -> entry.connection().failIfOfAnotherCluster());
           }
 
           @Override

@@ -7,6 +7,8 @@ import dev.keel.common.ErrorCode;
 import dev.keel.common.Outcome;
 import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.ClusterId;
+import dev.keel.protocol.cluster.ClusterLineage;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.cluster.VersionRange;
@@ -59,6 +61,7 @@ final class PeerConnection implements Connection.Handler {
       ConnectionTimeouts timeouts,
       PoolSlowness slowness,
       SeenBoots seenBoots,
+      PeerDirectory directory,
       List<ConnectionPool.Listener> listeners) {}
 
   private enum State {
@@ -80,6 +83,7 @@ final class PeerConnection implements Connection.Handler {
   private final MtuProbe mtu;
   private @Nullable Connection socket;
   private @Nullable Address dialled;
+  private @Nullable ClusterId peersCluster;
   private @Nullable FlushWatermark told;
 
   /** The peer's versions at its last welcome, if this build speaks none of them. */
@@ -222,6 +226,7 @@ final class PeerConnection implements Connection.Handler {
 
   void tick() {
     now++;
+    failIfOfAnotherCluster();
     if (!calls.isEmpty()) {
       usedAt = now;
     }
@@ -262,7 +267,14 @@ final class PeerConnection implements Connection.Handler {
       FlushWatermark seen = shared.seenBoots().at(peer, dialled);
       Bytes pad = mtu.padHello(now);
       var hello =
-          new Frame.Hello(shared.self(), peer, VersionRange.PROTOCOL, shared.secret(), seen, pad);
+          new Frame.Hello(
+              shared.self(),
+              peer,
+              VersionRange.PROTOCOL,
+              shared.secret(),
+              seen,
+              pad,
+              shared.directory().cluster());
       socket = shared.dialer().dial(dialled, hello, this);
       told = null;
     }
@@ -286,6 +298,13 @@ final class PeerConnection implements Connection.Handler {
 
   void watcherLost() {
     detector.watcherLost();
+  }
+
+  /** Either end's cluster may have changed its id since the welcome. */
+  void failIfOfAnotherCluster() {
+    if (state == State.UP && isOfAnotherCluster()) {
+      fail();
+    }
   }
 
   /** A dial that is under way goes on, since a peer that is only slow will answer it. */
@@ -333,6 +352,12 @@ final class PeerConnection implements Connection.Handler {
         } else {
           fail();
         }
+      }
+      case Frame.Forked(var lineage) -> {
+        if (meet(lineage)) {
+          shared.listeners().forEach(ConnectionPool.Listener::restored);
+        }
+        failIfOfAnotherCluster();
       }
       case Frame.Answer answer -> calls.answer(answer);
       case Frame.Refusal refusal when state != State.UP -> turnedAway(refusal.failure());
@@ -393,11 +418,33 @@ final class PeerConnection implements Connection.Handler {
     }
   }
 
+  /** Says whether the caller has followed the peer to a new cluster id. */
+  private boolean meet(@Nullable ClusterLineage lineage) {
+    if (lineage == null) {
+      peersCluster = null;
+      return false;
+    }
+    peersCluster = lineage.id();
+    shared.listeners().forEach(listener -> listener.met(lineage));
+    return shared.directory().follow(lineage);
+  }
+
+  /** Both sides of a fork have the same disk ids, so a disk is known only within its cluster. */
+  private boolean isOfAnotherCluster() {
+    ClusterId own = peer == null || peersCluster == null ? null : shared.directory().cluster();
+    return own != null && !own.equals(peersCluster);
+  }
+
   private void welcomed(Frame.Welcome welcome) {
-    if (shared.seenBoots().note(peer, requireNonNull(dialled), welcome)) {
+    boolean followed = meet(welcome.lineage());
+    if (shared.seenBoots().note(peer, requireNonNull(dialled), welcome) || followed) {
       shared.listeners().forEach(ConnectionPool.Listener::restored);
     }
-    if (welcome.restored() && !unsent.isEmpty()) {
+    if (isOfAnotherCluster()) {
+      fail();
+      return;
+    }
+    if ((welcome.restored() || followed) && !unsent.isEmpty()) {
       // These calls rest on what the restore has taken back, so their callers must think again.
       fail();
       return;

@@ -1,6 +1,7 @@
 package dev.keel.runtime.rpc;
 
 import dev.keel.protocol.access.AccessSecret;
+import dev.keel.protocol.cluster.ClusterLineage;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.wire.Notice;
@@ -26,6 +27,11 @@ public interface RpcHandler {
   /** Dials the far end of a caller's tunnel. Null if it may have none, or that disk is unknown. */
   default @Nullable Connection openTunnel(
       ServerConnection caller, DiskId to, Connection.Handler farEnd) {
+    return null;
+  }
+
+  /** What this broker tells its callers of its cluster. It is asked before each frame. */
+  default @Nullable ClusterLineage lineage() {
     return null;
   }
 

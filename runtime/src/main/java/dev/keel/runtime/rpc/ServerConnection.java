@@ -3,6 +3,7 @@ package dev.keel.runtime.rpc;
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.access.AccessSecret;
+import dev.keel.protocol.cluster.ClusterLineage;
 import dev.keel.protocol.cluster.DiskHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
@@ -23,6 +24,7 @@ import dev.keel.runtime.Connection;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,16 +67,18 @@ public final class ServerConnection implements Connection.Handler {
   private final Loop loop;
   private final Connection connection;
   private final DiskId self;
-  private final WatermarkExchange watermarks;
+
   private final RpcHandler handler;
   private final ServerConnections connections;
 
+  private WatermarkExchange watermarks;
   private Frame.@Nullable Hello hello;
 
   /** Where all frames go, if this broker only passes them on for a {@link GatewayConnection}. */
   private @Nullable Connection tunnel;
 
   private @Nullable FlushWatermark sentWatermark;
+  private @Nullable ClusterLineage sentLineage;
   private boolean accepted;
   private long unacceptedBytes;
   private long openBytes;
@@ -311,9 +315,18 @@ public final class ServerConnection implements Connection.Handler {
     hello = first;
     tryAccept();
     FlushWatermark boot = history == null ? null : new FlushWatermark(self, history.boot(), 0);
+    sentLineage = handler.lineage();
+    if (sentLineage != null
+        && first.cluster() != null
+        && !sentLineage.id().equals(first.cluster())) {
+      // Both sides of a fork have the same disk ids, and one's watermarks would condemn the
+      // other's.
+      watermarks = WatermarkExchange.NONE;
+    }
     send(
         Frame.CODEC.encode(
-            new Frame.Welcome(VersionRange.PROTOCOL, boot, restored, first.padding())));
+            new Frame.Welcome(
+                VersionRange.PROTOCOL, boot, restored, first.padding(), sentLineage)));
   }
 
   private boolean isAllowed(Object message) {
@@ -356,6 +369,11 @@ public final class ServerConnection implements Connection.Handler {
   }
 
   private void send(Bytes frame) {
+    ClusterLineage lineage = hello == null || tunnel != null ? null : handler.lineage();
+    if (lineage != null && !Objects.equals(lineage, sentLineage)) {
+      connection.send(Frame.CODEC.encode(new Frame.Forked(lineage)));
+    }
+    sentLineage = lineage;
     if (broker() != null) {
       sentWatermark = watermarks.sendIfChanged(connection, sentWatermark);
     }

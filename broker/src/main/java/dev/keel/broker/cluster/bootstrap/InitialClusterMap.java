@@ -61,6 +61,7 @@ public final class InitialClusterMap {
         roster.stream().mapToInt(broker -> broker.featureLevels().highest()).min().orElseThrow(),
         Map.of(),
         List.of(),
+        List.of(),
         List.of());
   }
 

@@ -62,7 +62,7 @@ final class MapConfirmation {
     } else {
       calls.call(
           peer.address(),
-          new CheckDisk(map.id(), self, map.epoch()),
+          new CheckDisk(map.lineage().origin(), self, map.epoch()),
           PATIENCE,
           Callback.of(
               verdict -> {

@@ -108,7 +108,7 @@ final class RestoredRootCheck {
   }
 
   private boolean leavesOut(ClusterMap other, ClusterMap held) {
-    return other.id().equals(held.id())
+    return other.lineage().origin().equals(held.lineage().origin())
         && !other.uses(members.self().disk())
         && (other.lacksAJoinOf(held) || isRestoredToBeforeARecovery(other, held));
   }

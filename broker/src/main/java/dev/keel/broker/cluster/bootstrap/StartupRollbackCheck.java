@@ -257,7 +257,7 @@ public final class StartupRollbackCheck {
                 ErrorCode.UNAVAILABLE, "This broker has not joined, and vouches for no map.");
           } else if (!map.uses(caller) && !witness.areMostWith(map, members::isUp)) {
             done.fail(MapConfirmation.TOO_FEW);
-          } else if (request.ofAStranger() && (request.copied() || map.hasLeft(caller))) {
+          } else if (fenced || (request.ofAStranger() && map.hasLeft(caller))) {
             confirmation.confirm(map, done);
           } else {
             done.ok(map);
@@ -300,7 +300,7 @@ public final class StartupRollbackCheck {
     ClusterMap map = requireNonNull(mapStore.current());
     calls.call(
         peer.address(),
-        new CheckDisk(map.id(), identity.history(), map.epoch()),
+        new CheckDisk(map.lineage().origin(), identity.history(), map.epoch()),
         REQUEST_TIMEOUT,
         Callback.of(
             verdict -> {

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * This broker's copy of the cluster's map. A map is on disk before anything acts on it, and the
- * first one ties the disk to its cluster for good.
+ * first one ties the disk to its cluster, and to those that recoveries make of it.
  */
 public final class ClusterMapStore {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterMapStore.class);
@@ -72,8 +72,9 @@ public final class ClusterMapStore {
     return current;
   }
 
+  /** The {@linkplain ClusterLineage#origin origin}, by which gossip knows the cluster. */
   public @Nullable ClusterId cluster() {
-    return current == null ? null : current.id();
+    return current == null ? null : current.lineage().origin();
   }
 
   public long epoch() {
@@ -85,10 +86,10 @@ public final class ClusterMapStore {
     return newest != null;
   }
 
-  /** Whether a map of this cluster and epoch would be adopted. */
+  /** Whether a map of this origin and epoch may be adopted. */
   public boolean wants(ClusterId cluster, long epoch) {
     return newest == null
-        || (newest.id().equals(cluster)
+        || (newest.lineage().origin().equals(cluster)
             && newest.epoch() < epoch
             && !promised.isAfter(Era.of(epoch)));
   }
@@ -152,7 +153,8 @@ public final class ClusterMapStore {
 
   /** Adopts {@code map} if it is wanted. */
   public void offer(ClusterMap map) {
-    if (!wants(map.id(), map.epoch())) {
+    if (!wants(map.lineage().origin(), map.epoch())
+        || (newest != null && !continues(map, newest))) {
       return;
     }
     if (newest != null && isLeftOutOf(map, newest)) {
@@ -183,6 +185,16 @@ public final class ClusterMapStore {
   public void offer(ClusterMap map, Runnable then) {
     offer(map);
     afterSave(then);
+  }
+
+  /**
+   * A recovery of the root that was cut short may have given a few brokers an id. Its repeat
+   * prevails.
+   */
+  private boolean continues(ClusterMap map, ClusterMap held) {
+    return map.id().equals(held.id())
+        || map.lineage().supersedes(held.lineage())
+        || (Era.of(map.epoch()).isAfter(Era.of(held.epoch())) && map.broker(self).isPresent());
   }
 
   /** A disk of the history that a restore has ended would bring its replicas and tokens along. */

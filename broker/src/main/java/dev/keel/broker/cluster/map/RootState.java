@@ -85,7 +85,10 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
   public Result<ClusterMap> apply(RootCommand command, Term term) {
     return switch (command) {
       case RootCommand.Initialize(var initial) ->
-          setMap(map == null || map.epoch() < initial.epoch() ? initial : map);
+          setMap(
+              map == null || map.epoch() < initial.epoch()
+                  ? initial
+                  : map.following(initial.lineage()));
       case RootCommand.RegisterBroker(var broker, var replaces, long startEpoch) ->
           removals.getOrDefault(broker.disk(), 0L) > startEpoch
               ? Result.failed(REMOVED)

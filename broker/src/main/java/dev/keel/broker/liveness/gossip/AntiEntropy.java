@@ -133,7 +133,8 @@ public final class AntiEntropy {
           Failure.refused(
               ErrorCode.WRONG_CLUSTER,
               ("This data directory belongs to cluster %s, but the seed %s belongs to another:"
-                      + " correct the seeds, or use an empty directory.")
+                      + " correct the seeds, or use an empty directory."
+                      + " After a restore, check that keel restore gave every copy the same name.")
                   .formatted(saved.cluster(), foreignSeed)));
     }
   }

@@ -35,7 +35,7 @@ public final class GossipMessenger {
   private final TimedCalls calls;
   private final List<Address> seeds;
   private final DiskHistory history;
-  private final boolean isCopy;
+
   private final BooleanSupplier hasPassedCheck;
   private final Runnable onFenced;
   private boolean pulling;
@@ -49,14 +49,13 @@ public final class GossipMessenger {
       TimedCalls calls,
       List<Address> seeds,
       DiskHistory history,
-      boolean isCopy,
       BooleanSupplier hasPassedCheck,
       Runnable onFenced) {
     this.onFenced = onFenced;
     this.hasPassedCheck = hasPassedCheck;
     this.seeds = seeds;
     this.history = history;
-    this.isCopy = isCopy;
+
     this.accessList = accessList;
     this.members = members;
     this.saved = saved;
@@ -338,10 +337,10 @@ public final class GossipMessenger {
     long epoch = saved.epoch();
     ClusterMap held = saved.current();
     boolean isStranger = held != null && held.isStranger(sender.disk());
-    boolean copied = isCopy && !hasPassedCheck.getAsBoolean();
+
     calls.call(
         from,
-        new ClusterRequest.PullMap(history, !saved.hasOrIsSavingMap(), epoch, isStranger, copied),
+        new ClusterRequest.PullMap(history, !saved.hasOrIsSavingMap(), epoch, isStranger),
         PATIENCE,
         result -> {
           pulling = false;

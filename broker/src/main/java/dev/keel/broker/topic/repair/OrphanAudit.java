@@ -252,7 +252,7 @@ public final class OrphanAudit {
         .replicas()
         .call(
             broker,
-            new GetWatermarks(context.map().id(), of.disk()),
+            new GetWatermarks(context.map().lineage().origin(), of.disk()),
             done.delegateFailure(seen -> done.ok(seen.watermarks())));
   }
 }

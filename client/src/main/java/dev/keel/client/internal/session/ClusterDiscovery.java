@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.ClusterId;
+import dev.keel.protocol.cluster.ClusterLineage;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Routes;
@@ -76,10 +78,12 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
   /** A seed that answered where another had not. It is asked until a known broker is connected. */
   private @Nullable Address survivingSeed;
 
+  private @Nullable ClusterLineage lineage;
   private @Nullable Routes latest;
   private @Nullable ClusterView view;
   private Duration gap = SHORTEST_GAP;
   private boolean inFlight;
+  private boolean findsOnlyOtherClusters;
   private boolean refreshWanted;
   private boolean refreshedLately;
   private boolean checkingIfStuck;
@@ -169,6 +173,9 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
    * No leader can be found from inside a minority, and the broker that was last asked knows why.
    */
   Failure explain(Failure failure) {
+    if (failure.code() == ErrorCode.UNAVAILABLE && findsOnlyOtherClusters) {
+      return otherCluster().withOutcome(failure.outcome());
+    }
     return failure.code() == ErrorCode.UNAVAILABLE && latest != null && latest.inMinority()
         ? Failure.MINORITY.withOutcome(failure.outcome())
         : failure;
@@ -194,6 +201,23 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
   @Override
   public List<DiskId> watchersOf(DiskId disk) {
     return table.broker(disk).map(Routes.BrokerRoute::watchers).orElse(List.of());
+  }
+
+  @Override
+  public @Nullable ClusterId cluster() {
+    return lineage == null ? null : lineage.id();
+  }
+
+  /**
+   * Only a cluster that serves tells its forks, so even a client with no routes yet keeps to it.
+   */
+  @Override
+  public boolean follow(ClusterLineage met) {
+    boolean isSuccessor = lineage != null && met.supersedes(lineage);
+    if (isSuccessor || (lineage == null && !met.forks().isEmpty())) {
+      lineage = met;
+    }
+    return isSuccessor;
   }
 
   /** The routes seem to be old. They are asked for again at once, unless that was just done. */
@@ -284,6 +308,7 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
         (Routes routes) -> take(routes),
         result -> {
           inFlight = false;
+          findsOnlyOtherClusters = result.equals(Result.<Routes>failed(otherCluster()));
           if (refreshing) {
             session.loop().schedule(SHORTEST_GAP, () -> refreshedLately = false);
           }
@@ -392,15 +417,22 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
   }
 
   private Result<Routes> take(Routes routes) {
-    if (latest != null && !latest.cluster().equals(routes.cluster())) {
-      return Result.refused(
-          ErrorCode.WRONG_CLUSTER,
-          "A broker at " + seedList() + " now belongs to another cluster: connect afresh.");
+    if (lineage != null && !lineage.id().equals(routes.lineage().id())) {
+      return routes.lineage().supersedes(lineage)
+          ? Result.refused(ErrorCode.UNAVAILABLE, "The broker is still starting.")
+          : Result.failed(otherCluster());
     }
+    lineage = routes.lineage();
     latest = routes;
     table.merge(routes).forEach(session.router()::update);
     routes.brokers().forEach(broker -> session.connections().addressFound(broker.disk()));
     return Result.ok(routes);
+  }
+
+  private Failure otherCluster() {
+    return Failure.refused(
+        ErrorCode.WRONG_CLUSTER,
+        "A broker at " + seedList() + " now belongs to another cluster: connect afresh.");
   }
 
   private Failure nobodyAnswers() {

@@ -49,10 +49,11 @@ public final class SimCluster {
   private final List<SimBroker> brokers = new ArrayList<>();
   private final List<Address> seeds = new ArrayList<>();
   private final StorageSettings storage;
-  private final InternalClient operator;
+
   private final @Nullable AccessSecret bootstrapToken;
   private final int founders;
   private final int zones;
+  private InternalClient operator;
   private int clients;
   private boolean acceptsPossibleGaps;
 
@@ -194,6 +195,11 @@ public final class SimCluster {
   /** A client that no fault is aimed at. */
   public InternalClient client() {
     return operator;
+  }
+
+  /** Replaces that client, which keeps to the cluster id that it has seen. */
+  public void connectAfresh() {
+    operator = newClient().keel();
   }
 
   public ClusterAdmin admin() {

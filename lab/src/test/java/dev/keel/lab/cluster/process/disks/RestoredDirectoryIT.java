@@ -35,7 +35,7 @@ class RestoredDirectoryIT {
     client.clusterAdmin().createTopic("arrivals", TopicSettings.DEFAULT).join();
     publish("a1");
     cluster.kill(0);
-    copy(data, backup);
+    Operator.copy(data, backup);
     cluster.restart(0);
     cluster.kill(1);
     publish("a2");
@@ -44,7 +44,7 @@ class RestoredDirectoryIT {
     for (Path file : filesIn(data)) {
       Files.delete(file);
     }
-    copy(backup, data);
+    Operator.copy(backup, data);
 
     cluster.restart(0);
 
@@ -86,12 +86,6 @@ class RestoredDirectoryIT {
 
   private void await(BooleanSupplier condition) {
     assertThat(Deadline.after(PATIENCE).await(condition)).as(cluster::logs).isTrue();
-  }
-
-  private static void copy(Path from, Path to) throws IOException {
-    for (Path file : filesIn(from)) {
-      Files.copy(file, to.resolve(file.getFileName()));
-    }
   }
 
   private static List<Path> filesIn(Path directory) throws IOException {

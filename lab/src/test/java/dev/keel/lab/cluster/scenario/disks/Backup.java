@@ -3,12 +3,15 @@ package dev.keel.lab.cluster.scenario.disks;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import dev.keel.broker.identity.DeclaredRestore;
 import dev.keel.client.Start;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.simulator.Drive;
+import dev.keel.simulator.Machine;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -39,12 +42,28 @@ public final class Backup {
 
   /** Kills the broker, and puts its copy back. */
   public void putBack(SimBroker broker) {
-    broker.machine().drive().restore(requireNonNull(copies.get(broker)));
+    putOnto(broker.machine(), broker);
+  }
+
+  public void putOnto(Machine machine, SimBroker broker) {
+    machine.drive().restore(requireNonNull(copies.get(broker)));
   }
 
   /** The same as copied files, which shows, and not as a snapshot of the volume. */
   public void putFilesBack(SimBroker broker) {
     broker.machine().drive().restoreFiles(requireNonNull(copies.get(broker)));
+  }
+
+  /** Does as {@code keel restore} does. The broker must not be running. */
+  public static ClusterId declare(SimBroker broker, String name) {
+    return new DeclaredRestore(broker.machine().disk()).declare(name);
+  }
+
+  /** Puts every copy back, declares the restore, and starts the brokers. */
+  public void restoreAs(String name) {
+    copies.keySet().forEach(this::putBack);
+    copies.keySet().forEach(broker -> declare(broker, name));
+    copies.keySet().forEach(SimBroker::start);
   }
 
   /** Puts every copy back, and starts the brokers. */

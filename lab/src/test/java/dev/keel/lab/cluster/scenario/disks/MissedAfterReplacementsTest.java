@@ -7,7 +7,6 @@ import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.simulator.World;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.util.List;
 import java.util.function.Consumer;
@@ -51,6 +50,7 @@ class MissedAfterReplacementsTest {
     List<SimBroker> missed = addBrokers(1, 30);
 
     restore(backup::putBack, 0);
+    cluster.connectAfresh();
 
     assertThatTheRestoredServeWithout(missed);
   }
@@ -65,6 +65,7 @@ class MissedAfterReplacementsTest {
     cluster.runFor(ofSeconds(10));
 
     cluster.world().heal();
+    cluster.connectAfresh();
 
     assertThatTheRestoredServeWithout(missed);
   }
@@ -74,22 +75,21 @@ class MissedAfterReplacementsTest {
   void copiedFilesOfABrokerThatWasDownWhenTheyJoinedTakeNoMap(int count) {
     List<SimBroker> missed = joinWhileTheFirstIsDown(count);
 
-    restore(backup::putFilesBack, 6);
+    restore(declared(backup::putFilesBack), 6);
 
     assertThatTheRestoredServeWithout(missed);
   }
 
   @Test
-  @ExpectedToFail(bug = 330, with = "has the later map")
-  void norDoesItsSnapshot() {
+  void aDeclaredSnapshotOfThatBrokerTakesNoMap() {
     List<SimBroker> missed = joinWhileTheFirstIsDown(2);
 
-    restore(backup::putBack, 6);
+    restore(declared(backup::putBack), 6);
 
     assertThatTheRestoredServeWithout(missed);
   }
 
-  /** The later two cannot tell this from the start of that snapshot. */
+  /** The later two cannot tell this from the start of an undeclared snapshot. */
   @Test
   void butWithNoRestoreThatBrokerMakesAMajorityWithThem() {
     List<SimBroker> later = joinWhileTheFirstIsDown(2);
@@ -104,6 +104,10 @@ class MissedAfterReplacementsTest {
   private List<SimBroker> joinWhileTheFirstIsDown(int count) {
     three.getFirst().machine().kill();
     return addBrokers(count, 8);
+  }
+
+  private static Consumer<SimBroker> declared(Consumer<SimBroker> putBack) {
+    return putBack.andThen(broker -> Backup.declare(broker, "friday"));
   }
 
   private void replaceDisks(int count) {

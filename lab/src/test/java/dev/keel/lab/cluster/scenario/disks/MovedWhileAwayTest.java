@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.simulator.World;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,7 +13,6 @@ import org.junit.jupiter.api.Test;
 /** A stopped broker's files are moved. It then reaches only a broker that has joined since. */
 class MovedWhileAwayTest {
   @Test
-  @ExpectedToFail(bug = 336, with = "has the map")
   void itGetsTheMapThoughOneOfFourDisksIsLost() {
     var cluster = new SimCluster(new World(1), 3, 1, StorageSettings.SMALL);
     List<SimBroker> three = cluster.brokers();

@@ -132,6 +132,7 @@ class OldVolumesAfterARecoveryTest {
     var missed = new OtherHost(cluster, "elsewhere", two.getFirst().id(), cluster.seeds());
     missed.machine.drive().restore(standIns.getFirst());
     backup.restore();
+    cluster.connectAfresh();
     cluster.runFor(ofSeconds(10));
 
     missed.start();

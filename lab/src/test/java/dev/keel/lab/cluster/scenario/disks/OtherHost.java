@@ -16,6 +16,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A broker on a machine that the harness does not know, with an id that the test chooses. */
 final class OtherHost implements ProcessSupervisor {
@@ -50,7 +51,7 @@ final class OtherHost implements ProcessSupervisor {
             machine.disk(),
             machine.runDirectory(),
             settings,
-            Authenticator.disabled(),
+            new Authenticator(Stream.ofNullable(cluster.bootstrapToken()).toList()),
             BrokerMetrics.in(new PrometheusRegistry()),
             this);
   }

@@ -3,14 +3,19 @@ package dev.keel.lab.cluster.scenario.disks;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.Producer;
 import dev.keel.client.Start;
+import dev.keel.client.internal.InternalClient;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,15 +58,63 @@ class ReplacedMajorityTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 290, with = "what was acknowledged")
-  void ifSomebodyHasTheyAcknowledgeNothingThatIsLost() {
+  void whatTheyAcknowledgeOnceReplacedIsReadableAmongThemUnderTheOldId() {
     replaceThem();
+    wakeOutOfReach();
 
-    if (wakeAndProduce("a3").state() == CompletableFuture.State.SUCCESS) {
-      assertThat(cluster.readValues(TOPIC, Start.EARLIEST))
-          .as("what was acknowledged")
-          .contains("a3");
-    }
+    cluster.await(producer.produce(suspended.getFirst(), segment, 1, 2, "a3"));
+
+    var theirs = clientOfTheirs();
+    var reader = cluster.await(theirs.read(TOPIC, Start.EARLIEST));
+    assertThat(SimCluster.valuesOf(cluster.await(reader.poll(10, ofSeconds(5))).records()))
+        .containsExactly("a1", "a2", "a3");
+    assertThat(cluster.await(theirs.clusterAdmin().view()).map().id())
+        .isNotEqualTo(cluster.await(cluster.admin().freshView()).map().id());
+  }
+
+  @Test
+  void aClientThatHasSeenTheRecoveryIsNeverServedByThem() {
+    replaceThem();
+    wakeOutOfReach();
+    others.forEach(Machine::kill);
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(cluster.awaitFailure(cluster.admin().freshView()).code())
+        .isEqualTo(ErrorCode.WRONG_CLUSTER);
+    assertThat(cluster.awaitFailure(cluster.client().producer().send(TOPIC, "a", "a3")))
+        .matches(Failure::isRefusal, "is a refusal");
+  }
+
+  @Test
+  void theirClientFollowsTheRecoveryOnceTheyMeetIt() {
+    replaceThem();
+    wakeOutOfReach();
+    Producer theirs = clientOfTheirs().producer();
+    cluster.await(theirs.send(TOPIC, "a", "a3"));
+
+    heal();
+    cluster.await(theirs.send(TOPIC, "a", "a5"));
+
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1", "a2", "a4", "a5");
+  }
+
+  @Test
+  void aTopicThatTheyCreatedIsListedAsOrphanedTails() {
+    replaceThem();
+    wakeOutOfReach();
+    var theirs = clientOfTheirs();
+    cluster.await(theirs.clusterAdmin().createTopic("berths", TopicSettings.DEFAULT));
+    cluster.await(theirs.producer().send("berths", "b", "b1"));
+
+    heal();
+
+    var tails =
+        cluster.awaitAnswer(() -> cluster.admin().listOrphans("berths"), found -> !found.isEmpty());
+    assertThat(
+            SimCluster.valuesOf(
+                cluster.await(
+                    cluster.admin().readOrphans(tails.getFirst(), tails.getFirst().from()))))
+        .containsExactly("b1");
   }
 
   @Test
@@ -90,14 +143,28 @@ class ReplacedMajorityTest {
     cluster.publish(TOPIC, "a4");
   }
 
-  private CompletableFuture<?> wakeAndProduce(String value) {
+  private InternalClient clientOfTheirs() {
+    SimClient client = cluster.newClient();
+    cluster.world().partition(List.of(client.machine()), others);
+    return client.keel();
+  }
+
+  private void heal() {
+    cluster.world().heal();
+    cluster.runFor(ofSeconds(15));
+  }
+
+  private void wakeOutOfReach() {
     cluster.world().partition(suspended.stream().map(SimBroker::machine).toList(), others);
     suspended.forEach(broker -> broker.machine().clock().runAt(1));
     suspended.forEach(broker -> broker.machine().resume());
+  }
+
+  private CompletableFuture<?> wakeAndProduce(String value) {
+    wakeOutOfReach();
     var answer = producer.produce(suspended.getFirst(), segment, 1, 2, value);
     cluster.runFor(ofSeconds(5));
-    cluster.world().heal();
-    cluster.runFor(ofSeconds(15));
+    heal();
     return answer;
   }
 }

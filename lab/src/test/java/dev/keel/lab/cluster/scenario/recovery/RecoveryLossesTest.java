@@ -142,7 +142,8 @@ class RecoveryLossesTest {
     String group = vnode.inside("billing");
     String topic = vnode.outside("berths");
     cluster.createTopic(topic);
-    var member = cluster.await(cluster.client().join(group, List.of(topic), Start.LATEST));
+    vnode.rollUntil(topic, on -> on.stream().filter(vnode.replicas()::contains).count() < 2);
+var member = cluster.await(cluster.client().join(group, List.of(topic), Start.LATEST));
     vnode.loseAll();
     vnode.publish(topic, "a1");
     vnode.recover();
