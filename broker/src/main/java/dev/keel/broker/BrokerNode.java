@@ -8,6 +8,7 @@ import dev.keel.broker.identity.DataDirectory;
 import dev.keel.broker.identity.DirectoryStamp;
 import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.broker.identity.DiskQuarantinedException;
+import dev.keel.broker.identity.LastAudit;
 import dev.keel.broker.identity.LocalDisk;
 import dev.keel.broker.identity.LocalTenure;
 import dev.keel.broker.identity.ProofStore;
@@ -125,6 +126,7 @@ public final class BrokerNode {
     var localDisk =
         new LocalDisk(identity, disk, diskLoop, watermarkTracker, new DirectoryStamp(disk), tenure);
 
+    var lastAudit = new LastAudit(disk, diskLoop);
     var proof = new MajorityProof();
     authenticator.doubtTokensWhen(() -> whyTokensAreInDoubt(proof));
     var accessList = new AccessListStore(authenticator, controlLoop, disk, diskLoop);
@@ -173,6 +175,7 @@ public final class BrokerNode {
                     watermarkTracker.dataWatermarks(),
                     watermarkTracker,
                     storage.segments(),
+                    lastAudit,
                     proof,
                     metrics.traffic(),
                     authenticator,

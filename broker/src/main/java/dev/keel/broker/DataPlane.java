@@ -7,6 +7,7 @@ import dev.keel.broker.access.EndSigner;
 import dev.keel.broker.delivery.Subscriptions;
 import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.broker.identity.DurableWatermarks;
+import dev.keel.broker.identity.LastAudit;
 import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.broker.limits.RequestWaits;
 import dev.keel.broker.liveness.MajorityProof;
@@ -122,6 +123,7 @@ final class DataPlane implements RpcHandler {
       WatermarkExchange watermarks,
       DurableWatermarks durableWatermarks,
       SegmentStore store,
+      LastAudit lastAudit,
       MajorityProof proof,
       TrafficMetrics traffic,
       Authenticator authenticator,
@@ -161,8 +163,8 @@ final class DataPlane implements RpcHandler {
             metadata.maxSegmentRecords());
     this.writers = new SegmentWriters(context);
     this.replicaHandler = new ReplicaRequestHandler(context, writers, identity.recentBoots());
-    this.auditor = new CopyAuditor(context, writers);
-    this.sweeper = new CopySweeper(context, writers);
+    this.auditor = new CopyAuditor(context, writers, lastAudit);
+    this.sweeper = new CopySweeper(context, writers, auditor);
     this.damage = new DamageReporter(context, writers);
     this.subscriptions = new Subscriptions(context, writers, new EndSigner(authenticator));
     this.produces = new FairQueue(loop, TURN_BYTES, RequestWaits.DATA_QUEUE);
@@ -207,7 +209,8 @@ final class DataPlane implements RpcHandler {
         view != null
             && view.map().epoch() < next.map().epoch()
             && view.map().epoch() < next.map().ring().lastRecoveryEpoch();
-    boolean givenUp = view != null && wasGivenUp(view.map().epoch(), next.map());
+    boolean givenUp =
+        view != null && next.map().wasGivenUpAfter(identity.disk(), view.map().epoch());
     view = next;
     lineage.serveWith(next.map());
     router.update(next);
@@ -231,11 +234,6 @@ final class DataPlane implements RpcHandler {
         subscriptions.endAll(Authenticator.OUT_OF_TOUCH);
       }
     }
-  }
-
-  private boolean wasGivenUp(long afterEpoch, ClusterMap map) {
-    return map.givenUpAfter(afterEpoch).stream()
-        .anyMatch(each -> each.disk().equals(identity.disk()));
   }
 
   @Override

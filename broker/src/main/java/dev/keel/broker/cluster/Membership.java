@@ -227,7 +227,7 @@ public final class Membership {
     handover = new ProofHandover(loop, tenure, members, rosterPeers, calls);
     tenureStart = new TenureStart(loop, tenure, members, rosterPeers, handover);
     rollbackCheck.whenPassed(tenureStart::beginCountdown);
-    
+
     var restore = new DeclaredRestore(localDisk.disk());
     isDeclaredCopy = restore.isPending();
     rollbackCheck.whenPassed(() -> localDisk.diskLoop().execute(restore::complete));

@@ -1,11 +1,14 @@
 package dev.keel.broker.segment;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.keel.broker.identity.LastAudit;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
@@ -29,11 +32,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Discards this broker's copies that no vnode needs. It audits a copy when a vnode asks, and all of
- * them, slowly, after each start and each return to the roster: a vnode forgets a disk that has
- * been away for days.
+ * them, slowly, after each start and each return from a loss: a vnode forgets a disk that has been
+ * away for days.
  *
  * <p>Every vnode is asked, since the store does not know which one owns a segment, and answers
  * after a ReadIndex round. The answer of the topic's owner is enough; a topic is known to be gone
@@ -54,6 +58,7 @@ public final class CopyAuditor {
   private final DataContext context;
   private final SegmentStore store;
   private final SegmentWriters writers;
+  private final LastAudit lastAudit;
   private final Deque<Asked> asked = new ArrayDeque<>();
 
   /** The end of each copy in the audit that is under way. */
@@ -63,7 +68,7 @@ public final class CopyAuditor {
   private final Set<SegmentId> toDescribe = new HashSet<>();
 
   private boolean inFlight;
-  private boolean onRoster;
+  private @Nullable ClusterMap map;
 
   /** Numbers the audits of all copies, so that a new one ends the last. */
   private int pass;
@@ -71,19 +76,40 @@ public final class CopyAuditor {
   /** Whether that audit has left a copy undecided, and so must be made again. */
   private boolean passIncomplete;
 
-  public CopyAuditor(DataContext context, SegmentWriters writers) {
+  /**
+   * The epoch as of which that audit vouches for the copies, or zero if the disk was not serving.
+   */
+  private long passEpoch;
+
+  public CopyAuditor(DataContext context, SegmentWriters writers, LastAudit lastAudit) {
+    this.lastAudit = lastAudit;
     this.context = context;
     this.store = context.store();
     this.writers = writers;
   }
 
-  public void update(ClusterMap map) {
-    boolean wasOnRoster = onRoster;
-    onRoster = map.broker(context.self()).isPresent();
-    // No vnode can have forgotten a copy on a disk that has none.
-    if (onRoster && !wasOnRoster && !store.isEmpty()) {
+  public void update(ClusterMap next) {
+    ClusterMap last = map;
+    map = next;
+    if (last != null && last.epoch() == next.epoch()) {
+      return;
+    }
+    DiskId self = context.self();
+    // A disk that a recovery has shut out may never join again, but its tails are to be listed.
+    boolean isKnown = next.broker(self).isPresent() || next.fencedSince(self) > 0;
+    boolean isDue =
+        last == null
+            || (next.isServing(self)
+                && (!last.isServing(self) || next.wasGivenUpAfter(self, last.epoch())))
+            || (isOverdue() && next.ring().lastRecoveryEpoch() > last.epoch());
+    if (isKnown && isDue) {
       beginPass();
     }
+  }
+
+  /** Whether this disk has been lost, or off the roster, since it last audited all its copies. */
+  boolean isOverdue() {
+    return requireNonNull(map).wasGivenUpAfter(context.self(), lastAudit.epoch());
   }
 
   public void audit(SegmentId segment, Callback<Done> done) {
@@ -98,7 +124,21 @@ public final class CopyAuditor {
 
   private void beginPass() {
     passIncomplete = false;
-    schedulePage(++pass, BEFORE_ALL);
+    passEpoch = requireNonNull(map).isServing(context.self()) ? map.epoch() : 0;
+    pass++;
+    if (store.isEmpty()) {
+      endPass();
+    } else {
+      schedulePage(pass, BEFORE_ALL);
+    }
+  }
+
+  private void endPass() {
+    if (passIncomplete) {
+      beginPass();
+    } else if (isOverdue() && passEpoch > 0) {
+      lastAudit.advanceTo(passEpoch);
+    }
   }
 
   /**
@@ -140,8 +180,8 @@ public final class CopyAuditor {
             schedulePage(ofPass, page.getLast());
           });
       auditAsked();
-    } else if (ofPass == pass && passIncomplete) {
-      beginPass();
+    } else if (ofPass == pass) {
+      endPass();
     }
   }
 

@@ -30,8 +30,10 @@ public final class CopySweeper {
   private final DataContext context;
   private final SegmentStore store;
   private final SegmentWriters writers;
+  private final CopyAuditor auditor;
 
-  public CopySweeper(DataContext context, SegmentWriters writers) {
+  public CopySweeper(DataContext context, SegmentWriters writers, CopyAuditor auditor) {
+    this.auditor = auditor;
     this.writers = writers;
     this.context = context;
     this.store = context.store();
@@ -115,6 +117,7 @@ public final class CopySweeper {
         break;
       }
     }
-    return new FenceTopic.Copies(copies, deleted, store.lowestKept(topic), last);
+    return new FenceTopic.Copies(
+        copies, deleted, store.lowestKept(topic), last, auditor.isOverdue());
   }
 }

@@ -106,6 +106,10 @@ public record ClusterMap(
             .toList();
   }
 
+  public boolean wasGivenUpAfter(DiskId disk, long earlierEpoch) {
+    return givenUpAfter(earlierEpoch).stream().anyMatch(each -> each.disk().equals(disk));
+  }
+
   /** The epoch since which a {@link RecoveryFence} has shut a disk out, or zero if none does. */
   public long fencedSince(DiskId disk) {
     return broker(disk).isPresent()

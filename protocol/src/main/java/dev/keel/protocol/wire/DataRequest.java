@@ -333,9 +333,14 @@ public sealed interface DataRequest<R> extends Request<R> {
      * @param deleted the numbers of the segments that the vnode has had it delete
      * @param lowestKept and those below this. It may be that of {@link DeleteCopy#ofTopic}
      * @param last where to go on, or null at the end
+     * @param unaudited whether the broker has been lost since it last audited its copies
      */
     public record Copies(
-        List<Copy> copies, List<Long> deleted, long lowestKept, @Nullable SegmentId last) {}
+        List<Copy> copies,
+        List<Long> deleted,
+        long lowestKept,
+        @Nullable SegmentId last,
+        boolean unaudited) {}
   }
 
   /** Asks where a replica's copy ends, acknowledged or not. */

@@ -105,7 +105,12 @@ public final class BrokerRegistration {
         running -> {
           if (running && !givenUp) {
             givenUp = true;
-            onMustStop.accept(RootState.idTaken(holder));
+            if (map.fencedSince(self.disk()) > 0) {
+              LOG.warn(
+                  "A recovery has replaced this data directory. Stop this broker once you have dealt with its orphaned tails.");
+            } else {
+              onMustStop.accept(RootState.idTaken(holder));
+            }
           }
         });
   }

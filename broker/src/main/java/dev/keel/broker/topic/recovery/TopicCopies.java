@@ -68,7 +68,14 @@ final class TopicCopies {
 
   void add(DiskId holder, FenceTopic.Copies page) {
     for (FenceTopic.Copy copy : page.copies()) {
-      add(holder, copy);
+      Segment segment = copy.descriptor().segment();
+      if (page.unaudited() && !survivor.has(segment.id())) {
+        // Its records may have been given up, and republished from another copy. Its holder's audit
+        // lists them as an orphaned tail.
+        highestPosition = Math.max(highestPosition, Math.max(segment.start(), copy.held()));
+      } else {
+        add(holder, copy);
+      }
     }
     deleted.addAll(page.deleted());
     Term deletion = DeleteCopy.termOfDeletion(page.lowestKept());

@@ -100,7 +100,9 @@ public final class NeededCopies {
       return Optional.empty();
     }
     if (topic == null) {
-      return topics.deleted().mayInclude(id.topic(), copy.layoutVersion())
+      // A recovery cannot tell a deleted topic from one that only lost brokers knew.
+      long version = id.number() < topics.counterFloor() ? Long.MAX_VALUE : copy.layoutVersion();
+      return topics.deleted().mayInclude(id.topic(), version)
           ? Optional.empty()
           : Optional.of(PossibleTail.ofTakenBackTopic(copy.topic(), segment, holder));
     }

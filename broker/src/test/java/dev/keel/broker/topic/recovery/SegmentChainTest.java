@@ -149,9 +149,8 @@ class SegmentChainTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 328, with = "[segments]")
   void aTailStaysOneThoughAnotherHolderReturnsTooLateForAnAudit() {
-    found(1, 0, null, 10);
+    foundFirst(DISKS.getFirst(), null, true);
     foundMarked(DISKS.get(1), 0);
     found(2, 10, before(1, 0, 10), 11, 11);
 
@@ -254,7 +253,7 @@ class SegmentChainTest {
     sealAt(8);
     found(1, 0, null, 8, 8);
     found(2, 8, before(1, 0, 8), 11, 11);
-    copies.add(DISKS.get(2), new FenceTopic.Copies(List.of(), List.of(), 2, null));
+    copies.add(DISKS.get(2), new FenceTopic.Copies(List.of(), List.of(), 2, null, false));
 
     assertRebuiltAs(tuple(2L, 11L));
     assertThat(topics.tails().all()).extracting(PossibleTail::from).containsExactly(0L, 0L);
@@ -264,7 +263,7 @@ class SegmentChainTest {
   void soIsWhatIsLeftOfOneThatNothingNames() {
     found(1, 0, null, 8, 8);
     found(3, 12, before(2, 8, 12), 20, 20);
-    copies.add(DISKS.get(2), new FenceTopic.Copies(List.of(), List.of(), 3, null));
+    copies.add(DISKS.get(2), new FenceTopic.Copies(List.of(), List.of(), 3, null, false));
 
     assertRebuiltAs(tuple(3L, 20L));
     assertThat(topics.tails().all()).extracting(PossibleTail::from).containsExactly(0L, 0L);
@@ -275,7 +274,7 @@ class SegmentChainTest {
     sealAt(8);
     found(1, 0, null, 8, 8);
     found(2, 8, before(1, 0, 8), 11, 11);
-    copies.add(DISKS.get(2), new FenceTopic.Copies(List.of(), List.of(), 50, null));
+    copies.add(DISKS.get(2), new FenceTopic.Copies(List.of(), List.of(), 50, null, false));
 
     assertRebuiltAs(tuple(1L, 8L), tuple(2L, 11L));
     assertThat(topics.tails().all()).isEmpty();
@@ -378,18 +377,22 @@ class SegmentChainTest {
             null);
     for (int i = 0; i < ends.length; i++) {
       var copy = new FenceTopic.Copy(descriptor, summary(ends[i]), ends[i], false, List.of());
-      copies.add(DISKS.get(i), new FenceTopic.Copies(List.of(copy), List.of(), 0, null));
+      copies.add(DISKS.get(i), new FenceTopic.Copies(List.of(copy), List.of(), 0, null, false));
     }
   }
 
-  /** A copy of the first segment, with ten records. */
   private void foundMarked(DiskId holder, long from) {
+    foundFirst(holder, new TailMark(from, false), false);
+  }
+
+  /** A copy of the first segment, with ten records. */
+  private void foundFirst(DiskId holder, @Nullable TailMark mark, boolean unaudited) {
     var segment = new Segment(new SegmentId(ID, 1), KeyRange.ALL, 0, PLACEMENT);
     var descriptor =
         new SegmentDescriptor(NAME, TopicSettings.DEFAULT, 0, 1, segment, List.of(), false)
-            .withTail(new TailMark(from, false));
+            .withTail(mark);
     var copy = new FenceTopic.Copy(descriptor, summary(10), 10, false, List.of());
-    copies.add(holder, new FenceTopic.Copies(List.of(copy), List.of(), 0, null));
+    copies.add(holder, new FenceTopic.Copies(List.of(copy), List.of(), 0, null, unaudited));
   }
 
   private void finishTasksOf(DiskId disk) {

@@ -107,6 +107,7 @@ class ReplacedMajorityTest {
     cluster.await(theirs.producer().send("berths", "b", "b1"));
 
     heal();
+    suspended.forEach(SimBroker::restart);
 
     var tails =
         cluster.awaitAnswer(() -> cluster.admin().listOrphans("berths"), found -> !found.isEmpty());

@@ -143,7 +143,7 @@ class RecoveryLossesTest {
     String topic = vnode.outside("berths");
     cluster.createTopic(topic);
     vnode.rollUntil(topic, on -> on.stream().filter(vnode.replicas()::contains).count() < 2);
-var member = cluster.await(cluster.client().join(group, List.of(topic), Start.LATEST));
+    var member = cluster.await(cluster.client().join(group, List.of(topic), Start.LATEST));
     vnode.loseAll();
     vnode.publish(topic, "a1");
     vnode.recover();

@@ -1,24 +1,16 @@
 package dev.keel.lab.cluster.scenario.recovery;
 
 import static dev.keel.lab.cluster.scenario.recovery.DoomedVnode.TOPIC;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.Start;
-import dev.keel.common.Bytes;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.cluster.ClusterMap;
-import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.OrphanedTail;
-import dev.keel.protocol.topic.SegmentDescriptor;
-import dev.keel.protocol.topic.TailMark;
-import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A recovery makes a gap of a2, whose holders return. Then the vnode loses all its replicas. */
@@ -26,13 +18,12 @@ class TailsAtASecondRecoveryTest {
   private final DoomedVnode vnode = new DoomedVnode(2);
   private final SimCluster cluster = vnode.cluster;
   private final List<SimBroker> holders = vnode.replicas();
-  private final Segment segment;
 
   TailsAtASecondRecoveryTest() {
     cluster.createTopic(TOPIC);
     vnode.rollUntil(TOPIC, holders::containsAll);
     vnode.publish(TOPIC, "a2");
-    segment = vnode.roll(TOPIC);
+    vnode.roll(TOPIC);
     vnode.rollUntil(TOPIC, on -> Collections.disjoint(on, holders));
     vnode.publish(TOPIC, "a3");
   }
@@ -64,35 +55,25 @@ class TailsAtASecondRecoveryTest {
     assertThat(events()).containsOnlyOnce("a2");
   }
 
-  /** The marked copy is away while a recovery puts a2 back. */
   @Test
-  void aMarkDoesNotOutliveTheReturnOfItsRecords() {
+  void aHolderThatReturnsTooLateForAnAuditPutsNothingBack() {
     vnode.loseAll();
     vnode.recover();
-    SimBroker marked = holders.getFirst();
-    marked.start();
-    assertThat(recordsOfATail()).containsExactly("a2");
-    assertThat(markOn(marked)).isNotNull();
-    vnode.lose(List.of(marked));
+    holders.getFirst().start();
+    republish();
+    cluster
+        .await(cluster.admin().listOrphans(TOPIC))
+        .forEach(tail -> cluster.await(cluster.admin().discardOrphans(tail)));
     List<SimBroker> second = replicas();
     second.forEach(broker -> broker.machine().cutPower());
     holders.getLast().start();
     vnode.awaitLost(second);
+    holders.getLast().restart();
+
     vnode.recover();
-    assertThat(events()).contains("a2");
-    second.stream().filter(each -> !each.equals(marked)).forEach(SimBroker::start);
-    marked.start();
-    cluster.runFor(Duration.ofMinutes(1));
-    cluster.awaitAnswer(
-        cluster.admin()::freshView, view -> view.map().brokerNamed(marked.id()).isPresent());
 
-    assertThat(markOn(marked)).isNull();
-  }
-
-  private @Nullable TailMark markOn(SimBroker holder) {
-    var read = new ReadCopy(segment.id(), segment.start(), segment.start() + 1, 1024, true);
-    Bytes stored = cluster.await(RawClient.posingAsBroker(cluster).send(holder, read)).descriptor();
-    return requireNonNull(SegmentDescriptor.decode(stored)).tail();
+    assertThat(events()).containsOnlyOnce("a2").containsSubsequence("CURSOR_EXPIRED", "a3", "a2");
+    assertThat(recordsOfATail()).containsExactly("a2");
   }
 
   private void republish() {
