@@ -42,6 +42,7 @@ class Disasters:
             for broker in brokers:
                 shutil.rmtree(cluster.data(broker))
                 cluster.data(f"copy{broker}").rename(cluster.data(broker))
+                cluster.lose_memory(broker)
                 cluster.launch(broker)
             self.await_clean("a restore")
             self.facts.setbacks.append((backup, time.monotonic()))
@@ -77,6 +78,7 @@ class Disasters:
             began = time.monotonic()
             for broker in pair:
                 cluster.kill(broker)
+                cluster.lose_memory(broker)
                 shutil.rmtree(cluster.data(broker))
             self.facts.forfeits.append((began - UNCOPIED, time.monotonic() + 0.5))
             self.facts.losses.append(self.facts.forfeits[-1])

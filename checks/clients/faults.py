@@ -6,7 +6,7 @@ import time
 
 from clients import GROUPS
 
-OF_ONE_BROKER = ("kill", "stop", "pause", "cut", "isolate")
+OF_ONE_BROKER = ("kill", "stop", "power_cut", "reboot", "pause", "cut", "isolate")
 OF_A_GROUP = ("freeze_member", "cut_member", "kill_member", "slow_members")
 
 
@@ -22,6 +22,16 @@ class Faults:
         self.cluster.stop(broker)
         time.sleep(seconds)
         self.cluster.launch(broker)
+
+    def power_cut(self, broker: int, seconds: float) -> None:
+        self.cluster.kill(broker)
+        self.cluster.lose_memory(broker)
+        time.sleep(seconds)
+        self.cluster.launch(broker)
+
+    def reboot(self, broker: int, seconds: float) -> None:
+        self.cluster.stop(broker)
+        self.power_cut(broker, seconds)
 
     def cut(self, broker, seconds, from_clients=False):
         self.cluster.cut(broker, from_clients)

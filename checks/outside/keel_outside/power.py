@@ -18,6 +18,8 @@ class PowerFaults:
             volumes.power_off(broker.volume)
         self.history.note("power", who=[broker.number for broker in brokers])
         await asyncio.gather(*map(self.cluster.stop, brokers))
+        for broker in brokers:
+            broker.lose_memory()
         await asyncio.gather(*(volumes.power_on(broker.volume) for broker in brokers))
 
     async def power_cut(self):
