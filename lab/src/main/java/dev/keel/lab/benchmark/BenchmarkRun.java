@@ -142,6 +142,9 @@ public final class BenchmarkRun {
                   : faults.finish().stream()
                       .map(fault -> describe(fault, progressMonitor))
                       .toList();
+          if (fleet != null && !workload.faults().isEmpty()) {
+            progress.accept(fleet.startsWithoutProof() + " starts had no continuity proof.");
+          }
           progress.accept("Auditing.");
           errors.addAll(generatorPool.audit().problems());
           errors.addAll(fleet == null ? List.of() : fleet.unexpectedExits());

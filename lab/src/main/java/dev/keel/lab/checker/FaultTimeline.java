@@ -3,6 +3,7 @@ package dev.keel.lab.checker;
 import dev.keel.lab.checker.Operation.Fault;
 import dev.keel.lab.checker.Operation.Pinned;
 import dev.keel.lab.checker.Operation.Serving;
+import dev.keel.lab.checker.Operation.Unadmitted;
 import dev.keel.lab.checker.rules.RecordOutcome;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,7 +39,9 @@ final class FaultTimeline {
             .mapToLong(s -> s.call().returned())
             .min()
             .orElse(RecordOutcome.NEVER);
-    this.livenessWindows = new LivenessWindows(serving, faults, brokers, deadlines);
+    this.livenessWindows =
+        new LivenessWindows(
+            serving, faults, history.all(Unadmitted.class).toList(), brokers, deadlines);
   }
 
   LivenessDeadlines deadlines() {

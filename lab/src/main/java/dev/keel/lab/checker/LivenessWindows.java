@@ -3,6 +3,7 @@ package dev.keel.lab.checker;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.lab.checker.Operation.Fault;
+import dev.keel.lab.checker.Operation.Unadmitted;
 import dev.keel.lab.checker.rules.RecordOutcome;
 import java.time.Duration;
 import java.util.HashSet;
@@ -21,6 +22,9 @@ import java.util.stream.Stream;
  * that one broker, at most, is gone. Clients cannot see placement, so with two gone, any replica
  * set might lack its majority. Any other trouble of one broker, such as a full disk or a wrong
  * clock, may hold a call up only for the time of a recovery.
+ *
+ * <p>A broker that started with no continuity proof cannot stand in for one that is gone, until it
+ * has been admitted. So while both hold, two count as gone. By itself such a start excuses nothing.
  */
 final class LivenessWindows {
   /**
@@ -47,10 +51,18 @@ final class LivenessWindows {
   private final Duration recovery;
 
   LivenessWindows(
-      long serving, List<Fault> faults, Set<String> brokers, LivenessDeadlines deadlines) {
+      long serving,
+      List<Fault> faults,
+      List<Unadmitted> unadmitted,
+      Set<String> brokers,
+      LivenessDeadlines deadlines) {
     this.brokers = brokers;
     this.recovery = deadlines.recovery();
-    List<Fault> ofCluster = faults.stream().filter(this::strikesCluster).toList();
+    List<Fault> ofCluster =
+        Stream.concat(
+                faults.stream().filter(this::strikesCluster),
+                unadmitted.stream().flatMap(start -> whileAnotherIsGone(start, faults)))
+            .toList();
     NavigableSet<Long> edges = new TreeSet<>(List.of(serving, RecordOutcome.NEVER));
     ofCluster.forEach(f -> edges.addAll(List.of(f.call().invoked(), f.call().returned() + 1)));
     long grace = Long.MIN_VALUE;
@@ -143,6 +155,30 @@ final class LivenessWindows {
   private Stream<Window> during(long since, long until) {
     long first = Objects.requireNonNullElse(windows.floorKey(since), since);
     return windows.subMap(first, until).values().stream();
+  }
+
+  private Stream<Fault> whileAnotherIsGone(Unadmitted start, List<Fault> faults) {
+    CallRecord span = start.call();
+    return faults.stream()
+        .filter(
+            fault ->
+                fault.harm().isLoss() && fault.call().overlaps(span.invoked(), span.returned()))
+        .filter(
+            fault ->
+                fault.victims().stream()
+                    .anyMatch(victim -> brokers.contains(victim) && !victim.equals(start.broker())))
+        .map(
+            fault ->
+                new Fault(
+                    overlapOf(span, fault.call()), FaultEffect.DOWN, List.of(start.broker())));
+  }
+
+  private static CallRecord overlapOf(CallRecord one, CallRecord other) {
+    return new CallRecord(
+        one.client(),
+        Math.max(one.invoked(), other.invoked()),
+        Math.min(one.returned(), other.returned()),
+        null);
   }
 
   private boolean strikesCluster(Fault fault) {

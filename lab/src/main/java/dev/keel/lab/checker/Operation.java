@@ -140,6 +140,12 @@ public sealed interface Operation {
    */
   record Partition(CallRecord call, List<List<String>> sides) implements Operation {}
 
+  /**
+   * A broker has started with no continuity proof. The call lasts until it is known that all its
+   * replica sets have admitted it again.
+   */
+  record Unadmitted(CallRecord call, String broker) implements Operation {}
+
   /** The tester's word that all faults are over, and that these groups have members who read on. */
   record Healed(CallRecord call, List<String> groups) implements Operation {}
 }

@@ -121,10 +121,11 @@ final class SimulateCommand implements Callable<Integer> {
   }
 
   private static String summary(SimulationReport report) {
-    return "%d runs, %d simulated seconds, %d violations, trace %016x"
+    return "%d runs, %d simulated seconds, %d starts without a proof, %d violations, trace %016x"
         .formatted(
             report.runs(),
             report.simulated().toSeconds(),
+            report.startsWithoutProof(),
             report.breaches().size(),
             report.traceHash());
   }
@@ -141,6 +142,7 @@ final class SimulateCommand implements Callable<Integer> {
     top.put("runs", report.runs());
     top.put("violations", report.breaches().size());
     top.put("simulated_s", report.simulated().toSeconds());
+    top.put("starts_without_proof", report.startsWithoutProof());
     top.put("trace_hash", "%016x".formatted(report.traceHash()));
     report.breaches().stream()
         .map(SimulationReport.Breach::seed)

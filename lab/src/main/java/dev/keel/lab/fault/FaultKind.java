@@ -12,7 +12,11 @@ public enum FaultKind {
   KILL_ALL,
   /** SIGTERM, which lets the broker hand its work over, and later a start on the same disk. */
   RESTART,
-  /** A crash that loses every write since the last fsync. */
+  /** A planned reboot: SIGTERM, and later a start on a machine that has lost its memory. */
+  REBOOT,
+  /**
+   * A crash that loses the machine's memory, and in a simulation every write since the last fsync.
+   */
   POWER_CUT,
   POWER_CUT_OF_SEVERAL,
   POWER_CUT_OF_ALL,
@@ -49,6 +53,12 @@ public enum FaultKind {
   WIPE_AFTER_REPAIR,
   /** A disk is restored from an earlier copy. */
   ROLL_BACK,
+  /** One of the only two disks that have a record is rolled back, while the other is down. */
+  ROLL_BACK_ONE_OF_TWO_COPIES,
+  /**
+   * A volume moves to another machine, and the old one starts again with its disk and its proof.
+   */
+  STALE_PROOF,
   FLIP_BIT,
   /** For a while, or until a restart, reads of some sorted files fail. */
   READ_ERRORS,

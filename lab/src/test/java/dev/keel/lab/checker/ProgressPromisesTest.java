@@ -8,6 +8,7 @@ import dev.keel.lab.checker.Operation.Fetch;
 import dev.keel.lab.checker.Operation.Hasty;
 import dev.keel.lab.checker.Operation.Pinned;
 import dev.keel.lab.checker.Operation.Reshape;
+import dev.keel.lab.checker.Operation.Unadmitted;
 import dev.keel.protocol.group.FencingToken;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +68,46 @@ class ProgressPromisesTest {
       story.pass(0.3);
     }
     assertBroken("", late, Promise.PROGRESS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DOWN,     b2,    60,   false",
+    "PAUSED,   b2,    60,   false",
+    "CUT_OFF,  b2,    60,   false",
+    "DOWN,     b1,    2.1,  true",
+    "DOWN,     other, 2.1,  true",
+    "CLOCK,    b2,    15.1, true"
+  })
+  void anUnadmittedBrokerExcusesAWaitOnlyWhileAnotherIsAway(
+      FaultEffect harm, String victim, double seconds, boolean late) {
+    whileUnadmitted(
+        "b1",
+        () -> story.during(harm, victim, () -> story.produce(story.slow("feed", seconds), "a1")));
+
+    assertBroken("a1", late, Promise.PROGRESS);
+  }
+
+  @Test
+  void aBrokerThatHasBeenAdmittedExcusesNothing() {
+    whileUnadmitted("b1", () -> story.pass(1));
+    story.during(FaultEffect.DOWN, "b2", () -> story.produce(story.slow("feed", 2.1), "a1"));
+
+    assertBroken("a1", true, Promise.PROGRESS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"14.9, false", "15.1, true"})
+  void theReturnOfTheAwaitedBrokerMustEndTheWaitThoughNobodyWasAdmitted(
+      double seconds, boolean late) {
+    whileUnadmitted(
+        "b1",
+        () -> {
+          story.during(FaultEffect.DOWN, "b2", () -> story.pass(30));
+          story.produce(story.slow("feed", seconds), "a1");
+        });
+
+    assertBroken("a1", late, Promise.PROGRESS);
   }
 
   @Test
@@ -176,6 +217,12 @@ class ProgressPromisesTest {
     story.pass(60);
     story.readOn(story.ok("reader"), "a2");
     assertBroken("a1 a2", false, Promise.PROGRESS);
+  }
+
+  private void whileUnadmitted(String broker, Runnable part) {
+    long began = story.now();
+    part.run();
+    story.add(new Unadmitted(story.okSince(began, "tester"), broker));
   }
 
   private void assertBroken(String log, boolean late, Promise promise) {

@@ -32,8 +32,13 @@ public final class RealRunDirectory implements RunDirectory, AutoCloseable {
 
   public RealRunDirectory(Path directory, Path data) {
     this.directory = directory;
-    this.prefix =
-        UUID.nameUUIDFromBytes(data.toAbsolutePath().normalize().toString().getBytes(UTF_8)) + ".";
+    this.prefix = prefixOf(data);
+  }
+
+  /** How the names of the files of the broker on this data directory begin. */
+  public static String prefixOf(Path data) {
+    return UUID.nameUUIDFromBytes(data.toAbsolutePath().normalize().toString().getBytes(UTF_8))
+        + ".";
   }
 
   @Override

@@ -42,12 +42,20 @@ public final class FleetServer {
       throw new IllegalStateException("The run is over, so no disk may be prepared.");
     }
     try {
+      loseMemory();
       Folders.delete(site.directory());
       Files.createDirectories(site.directory());
       server.prepare();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * Deletes what a reboot or a power cut would take, such as continuity proofs. It must be down.
+   */
+  public void loseMemory() {
+    Folders.delete(site.runDirectory());
   }
 
   /** All that is on its disk lies under this. */
@@ -107,6 +115,7 @@ public final class FleetServer {
   /** Deletes its data for good, and keeps its log. */
   synchronized void retire() {
     retired = true;
+    loseMemory();
     Folders.delete(site.directory());
   }
 

@@ -1,8 +1,10 @@
 package dev.keel.lab.benchmark.fleet;
 
+import dev.keel.lab.benchmark.system.RunDirectories;
 import dev.keel.lab.benchmark.system.SystemUnderTest;
 import dev.keel.lab.benchmark.workload.Workload;
 import dev.keel.lab.fault.FaultKind;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,6 +96,15 @@ public final class ServerFleet implements AutoCloseable {
   /** A sentence, and the end of its log, for each server that died with no fault aimed at it. */
   public List<String> unexpectedExits() {
     return machines.stream().flatMap(FleetServer::unexpectedExits).toList();
+  }
+
+  /** How many starts had no valid continuity proof, by the servers' logs. */
+  public long startsWithoutProof() {
+    return machines.stream()
+        .map(FleetServer::log)
+        .filter(Files::exists)
+        .mapToLong(RunDirectories::startsWithoutProof)
+        .sum();
   }
 
   /** Kills the servers, undoes changes to the network and deletes the data. The logs stay. */

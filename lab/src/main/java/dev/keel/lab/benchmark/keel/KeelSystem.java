@@ -69,6 +69,8 @@ public final class KeelSystem implements SystemUnderTest {
                 idOf(site.index()),
                 "--data",
                 site.directory().resolve("data").toString(),
+                "--run-dir",
+                site.runDirectory().toString(),
                 "--listen",
                 new Address(site.listenOn(), site.firstPort()).toString(),
                 "--advertise",

@@ -13,7 +13,14 @@ public interface SystemUnderTest {
    *
    * @param listenOn the interface that covers every address that it has, {@code host} among them
    */
-  record Site(int index, String host, String listenOn, int firstPort, Path directory) {}
+  record Site(int index, String host, String listenOn, int firstPort, Path directory) {
+    /**
+     * The files that its machine has only in memory. The fleet deletes them as a power cut would.
+     */
+    public Path runDirectory() {
+      return RunDirectories.of(directory);
+    }
+  }
 
   /** How to run one server process, with its data under its site's directory. */
   interface Server {

@@ -33,6 +33,7 @@ import dev.keel.lab.checker.Operation.Retain;
 import dev.keel.lab.checker.Operation.Serving;
 import dev.keel.lab.checker.Operation.Skip;
 import dev.keel.lab.checker.Operation.Standing;
+import dev.keel.lab.checker.Operation.Unadmitted;
 import dev.keel.lab.checker.ReadStart;
 import dev.keel.lab.checker.TopicKey;
 import dev.keel.protocol.cluster.Term;
@@ -93,6 +94,7 @@ final class HistoryParser {
               call, line.choice("harm", FaultEffect.class), line.list("victims", JsonNode::asText));
       case "partition" ->
           new Partition(call, line.list("sides", side -> HistoryLine.each(side, JsonNode::asText)));
+      case "unadmitted" -> new Unadmitted(call, line.text("broker"));
       case "healed" -> new Healed(call, line.list("groups", JsonNode::asText));
       default -> throw HistoryLine.wrong("op", "one of those in docs/checking.md");
     };

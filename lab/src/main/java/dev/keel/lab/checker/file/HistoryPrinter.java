@@ -27,6 +27,7 @@ import dev.keel.lab.checker.Operation.Reshape;
 import dev.keel.lab.checker.Operation.Retain;
 import dev.keel.lab.checker.Operation.Serving;
 import dev.keel.lab.checker.Operation.Standing;
+import dev.keel.lab.checker.Operation.Unadmitted;
 import dev.keel.lab.checker.ReadStart;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Member;
@@ -108,6 +109,7 @@ final class HistoryPrinter {
         ArrayNode sides = line.putArray("sides");
         partition.sides().forEach(side -> side.forEach(sides.addArray()::add));
       }
+      case Unadmitted unadmitted -> line.put("broker", unadmitted.broker());
       case Healed healed -> healed.groups().forEach(line.putArray("groups")::add);
       default -> {}
     }

@@ -7,6 +7,7 @@ import dev.keel.lab.checker.Operation.Fault;
 import dev.keel.lab.checker.Operation.Healed;
 import dev.keel.lab.checker.Operation.Partition;
 import dev.keel.lab.checker.Operation.Serving;
+import dev.keel.lab.checker.Operation.Unadmitted;
 import java.util.List;
 import java.util.function.Function;
 
@@ -48,6 +49,11 @@ public final class FaultLog {
   public Entry partition(List<List<String>> sides) {
     List<List<String>> copy = sides.stream().map(List::copyOf).toList();
     return begin(call -> new Partition(call, copy));
+  }
+
+  /** Call it when a broker has started with no continuity proof, and end it once it is admitted. */
+  public Entry unadmitted(String broker) {
+    return begin(call -> new Unadmitted(call, broker));
   }
 
   /** Says that all faults are over, and that these groups have members who read on to the end. */

@@ -7,6 +7,7 @@ import dev.keel.runtime.real.tls.TlsContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The brokers of a chaos run, and the source of their faults. */
@@ -32,6 +33,9 @@ interface ChaosCluster extends AutoCloseable {
 
   /** How many faults of each kind have been done. */
   Map<FaultKind, Integer> faults();
+
+  /** How many starts had no valid continuity proof, if the brokers' logs are at hand. */
+  OptionalLong startsWithoutProof();
 
   /** Leaves what would explain a breach as it is. */
   void freeze();

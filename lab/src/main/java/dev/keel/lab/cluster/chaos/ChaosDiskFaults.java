@@ -65,6 +65,9 @@ record ChaosDiskFaults(
           Folders.delete(disk());
           Folders.copy(copy, disk());
           Folders.delete(copy);
+          if (random.oneIn(2)) {
+            processes.processes().machine(victim).loseMemory();
+          }
         });
     health.awaitNewDisk(name(), old);
     meanwhile.run();

@@ -15,6 +15,9 @@ public final class ChaosFaults {
           FaultKind.KILL_SEVERAL,
           FaultKind.KILL_ALL,
           FaultKind.RESTART,
+          FaultKind.REBOOT,
+          FaultKind.POWER_CUT,
+          FaultKind.POWER_CUT_OF_ALL,
           FaultKind.PAUSE,
           FaultKind.STUTTER);
   static final List<FaultKind> NETWORK =
@@ -57,7 +60,16 @@ public final class ChaosFaults {
   /** For how long a fault is in force, at least. */
   static Duration length(FaultKind kind, RandomChoices random) {
     return switch (kind) {
-      case KILL, KILL_SEVERAL, KILL_ALL, RESTART, WIPE, ROLL_BACK, LONG_OUTAGE ->
+      case KILL,
+          KILL_SEVERAL,
+          KILL_ALL,
+          RESTART,
+          REBOOT,
+          POWER_CUT,
+          POWER_CUT_OF_ALL,
+          WIPE,
+          ROLL_BACK,
+          LONG_OUTAGE ->
           random.millis(50, 6_000);
       case PAUSE, STUTTER, ONE_WAY_PARTITION, PARTIAL_PARTITION -> random.millis(1_500, 9_000);
       case ISOLATE, PARTITION -> random.millis(3_000, 14_000);

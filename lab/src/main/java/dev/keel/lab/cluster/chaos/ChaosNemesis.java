@@ -104,6 +104,9 @@ final class ChaosNemesis {
     switch (kind) {
       case KILL, KILL_SEVERAL, KILL_ALL -> signals.kill(victims, meanwhile);
       case RESTART -> signals.restart(victims, meanwhile);
+      case REBOOT -> signals.restart(victims, signals.losingMemory(victims, meanwhile));
+      case POWER_CUT, POWER_CUT_OF_ALL ->
+          signals.kill(victims, signals.losingMemory(victims, meanwhile));
       case PAUSE -> signals.pause(victims, meanwhile);
       case STUTTER -> signals.stutter(victims, length);
       case ISOLATE, PARTITION -> cuts.get().partition(victims, meanwhile);
@@ -175,7 +178,7 @@ final class ChaosNemesis {
   private List<Integer> chooseVictims(FaultKind kind, List<Integer> running, RoundContext context) {
     int minority = Math.min(running.size(), fleet.machines().size() / 2);
     return switch (kind) {
-      case KILL_ALL -> running;
+      case KILL_ALL, POWER_CUT_OF_ALL -> running;
       case KILL_SEVERAL ->
           random.some(Math.min(running.size(), random.from(2, minority + 2)), running);
       case PARTITION -> random.some(random.from(Math.max(1, minority - 1), minority), running);
@@ -183,6 +186,8 @@ final class ChaosNemesis {
       case PAUSE, ISOLATE -> List.of(coordinator(running, context));
       case KILL,
           RESTART,
+          REBOOT,
+          POWER_CUT,
           STUTTER,
           PARTIAL_PARTITION,
           WIPE,

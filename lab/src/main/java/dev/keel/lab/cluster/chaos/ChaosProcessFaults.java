@@ -30,6 +30,14 @@ record ChaosProcessFaults(BrokerProcesses processes, FaultLog log, RandomChoices
     down.end();
   }
 
+  /** Makes a kill into a power cut, or a restart into a reboot. The page cache stays. */
+  Runnable losingMemory(List<Integer> victims, Runnable meanwhile) {
+    return () -> {
+      victims.forEach(victim -> processes.machine(victim).loseMemory());
+      meanwhile.run();
+    };
+  }
+
   void pause(List<Integer> victims, Runnable meanwhile) {
     FaultLog.Entry paused = log.begin(FaultEffect.PAUSED, BrokerProcesses.names(victims));
     processes.pause(victims);

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public record ChaosReport(
     int rounds,
     List<String> violations,
     Map<FaultKind, Integer> faults,
+    OptionalLong startsWithoutProof,
     Map<CoverageCase, Long> reached,
     long reread,
     @Nullable Path evidence) {
@@ -37,6 +39,7 @@ public record ChaosReport(
     fields.put("faults_by_kind", byName(ChaosFaults.KINDS, kind -> faults.getOrDefault(kind, 0)));
     fields.put(
         "reached", byName(List.of(CoverageCase.values()), kind -> reached.getOrDefault(kind, 0L)));
+    startsWithoutProof.ifPresent(starts -> fields.put("starts_without_proof", starts));
     fields.put("old_records_reread", reread);
     if (evidence != null) {
       fields.put("breaches", violations);

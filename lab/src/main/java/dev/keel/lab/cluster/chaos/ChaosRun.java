@@ -133,6 +133,7 @@ public final class ChaosRun {
         rounds,
         violations,
         chaosCluster.faults(),
+        chaosCluster.startsWithoutProof(),
         reached,
         reread,
         evidence);

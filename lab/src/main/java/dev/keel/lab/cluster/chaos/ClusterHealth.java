@@ -3,11 +3,16 @@ package dev.keel.lab.cluster.chaos;
 import dev.keel.cli.terminal.Deadline;
 import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.lab.checker.recording.FaultLog;
+import dev.keel.lab.cluster.traffic.AdmissionLog;
 import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -72,6 +77,24 @@ final class ClusterHealth {
         "a status said that the old disk of " + broker + " was rebuilt",
         Duration.ZERO,
         status -> hasNewDisk(broker, old, status) && isWhole(status, brokers));
+  }
+
+  /** Records when brokers are unadmitted, until {@code watcher} is closed. */
+  void logAdmissions(FaultLog log, ScheduledExecutorService watcher) {
+    var admissions = new AdmissionLog(admin, log);
+    Consumer<ClusterView> note =
+        view -> {
+          view.map()
+              .serving()
+              .forEach(each -> admissions.noteTenure(each, view.tenureOf(each.disk())));
+          admissions.poll();
+        };
+    var unused =
+        watcher.scheduleWithFixedDelay(
+            () -> admin.freshView().thenAccept(note).exceptionally(unanswered -> null).join(),
+            0,
+            BETWEEN_LOOKS.toMillis(),
+            TimeUnit.MILLISECONDS);
   }
 
   Optional<String> coordinatorOf(String group) {

@@ -5,6 +5,7 @@ import dev.keel.lab.benchmark.fleet.Namespaces;
 import dev.keel.lab.benchmark.fleet.ServerFleet;
 import dev.keel.lab.benchmark.keel.KeelSystem;
 import dev.keel.lab.benchmark.keel.LabTls;
+import dev.keel.lab.benchmark.system.RunDirectories;
 import dev.keel.lab.benchmark.system.SystemOperator;
 import dev.keel.lab.cluster.traffic.RandomChoices;
 import dev.keel.lab.fault.FaultKind;
@@ -17,7 +18,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +42,7 @@ final class LocalCluster implements ChaosCluster {
   private final boolean cuttable;
   private final boolean eachOnce;
   private final ChaosNemesis nemesis;
+  private long startsInEmptiedLogs;
 
   private LocalCluster(
       ServerFleet fleet,
@@ -97,16 +102,24 @@ final class LocalCluster implements ChaosCluster {
 
   @Override
   public void injectFaults(Duration length, RoundContext context) {
-    fleet.machines().stream().map(FleetServer::log).forEach(LocalCluster::emptyIfLong);
+    fleet.machines().stream().map(FleetServer::log).forEach(this::emptyIfLong);
     context
         .log()
         .serving(BrokerProcesses.names(IntStream.range(0, brokers().size()).boxed().toList()));
-    nemesis.injectFor(length, eachOnce, context);
+    try (ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor()) {
+      context.health().logAdmissions(context.log(), watcher);
+      nemesis.injectFor(length, eachOnce, context);
+    }
   }
 
   @Override
   public Map<FaultKind, Integer> faults() {
     return nemesis.done();
+  }
+
+  @Override
+  public OptionalLong startsWithoutProof() {
+    return OptionalLong.of(startsInEmptiedLogs + fleet.startsWithoutProof());
   }
 
   @Override
@@ -128,9 +141,10 @@ final class LocalCluster implements ChaosCluster {
         .toList();
   }
 
-  private static void emptyIfLong(Path log) {
+  private void emptyIfLong(Path log) {
     try {
       if (Files.size(log) > LONGEST_LOG_BYTES) {
+        startsInEmptiedLogs += RunDirectories.startsWithoutProof(log);
         Files.writeString(log, "");
       }
     } catch (IOException e) {

@@ -7,6 +7,7 @@ import dev.keel.protocol.cluster.Address;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,11 @@ record RemoteCluster(List<Address> brokers, Consumer<String> progress) implement
   @Override
   public Map<FaultKind, Integer> faults() {
     return Map.of();
+  }
+
+  @Override
+  public OptionalLong startsWithoutProof() {
+    return OptionalLong.empty();
   }
 
   @Override

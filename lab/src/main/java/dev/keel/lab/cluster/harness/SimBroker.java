@@ -13,6 +13,7 @@ import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.KafkaEndpoint;
 import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.cluster.Zone;
@@ -133,6 +134,11 @@ public final class SimBroker {
   /** It must be running. */
   public BrokerNode node() {
     return Objects.requireNonNull(node);
+  }
+
+  /** What it knows of its cluster, if it is running and has found it. */
+  public Optional<ClusterView> view() {
+    return machine.isRunning() && node != null ? node.view() : Optional.empty();
   }
 
   /** For killing, pausing and the like. */

@@ -40,11 +40,18 @@ public record SimulationReport(
     }
   }
 
+  /** How many starts began a new tenure, since they had no continuity proof or a void one. */
+  public long startsWithoutProof() {
+    return timesReached(Mark.START_WITHOUT_PROOF) + timesReached(Mark.DISK_BEHIND_ITS_PROOF);
+  }
+
   /** The rare branches that none of the runs took. */
   public List<Mark> unreachedMarks() {
-    return Stream.of(Mark.values())
-        .filter(mark -> counts.getOrDefault(RunLog.nameOf(MARKS, mark), 0L) == 0)
-        .toList();
+    return Stream.of(Mark.values()).filter(mark -> timesReached(mark) == 0).toList();
+  }
+
+  private long timesReached(Mark mark) {
+    return counts.getOrDefault(RunLog.nameOf(MARKS, mark), 0L);
   }
 
   SimulationReport plus(SimulationReport other) {

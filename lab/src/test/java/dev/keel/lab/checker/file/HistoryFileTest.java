@@ -33,6 +33,7 @@ import dev.keel.lab.checker.Operation.Retain;
 import dev.keel.lab.checker.Operation.Serving;
 import dev.keel.lab.checker.Operation.Skip;
 import dev.keel.lab.checker.Operation.Standing;
+import dev.keel.lab.checker.Operation.Unadmitted;
 import dev.keel.lab.checker.ReadStart;
 import dev.keel.lab.checker.TopicKey;
 import dev.keel.protocol.cluster.Term;
@@ -104,6 +105,7 @@ class HistoryFileTest {
             new Hasty(OK, 50),
             new Fault(OK, FaultEffect.CUT_OFF, List.of("b1", "left")),
             new Partition(OK, List.of(List.of("b1", "left"), List.of("b2"))),
+            new Unadmitted(OK, "b1"),
             new Healed(OK, List.of("billing")));
     Path file = directory.resolve("history.jsonl");
 

@@ -26,11 +26,13 @@ class ChaosIT {
 
   @Test
   void everyPromiseOutlivesOneFaultOfSeveralKinds() {
-    TestProcess run = chaos("KILL,KILL_ALL,PAUSE,ISOLATE,WIPE").awaitOutput("The faults are over");
+    TestProcess run =
+        chaos("KILL,KILL_ALL,POWER_CUT,PAUSE,ISOLATE,WIPE").awaitOutput("The faults are over");
 
     JsonNode report = run.finish().json();
 
     assertThat(report.get("violations").asInt()).isZero();
+    assertThat(report.get("starts_without_proof").asInt()).isPositive();
     assertThat(
             List.of(
                 "acknowledged_produce",

@@ -52,6 +52,10 @@ class CrashIT {
       killAllAndRestart(play);
       crashWithCallsInFlight(play);
       leaveAndTryToCommit(play);
+      assertThat(play.cluster.startsWithoutProof()).as("after kills").isZero();
+      BROKERS.forEach(play.cluster::cutPower);
+      killAllAndRestart(play);
+      assertThat(play.cluster.startsWithoutProof()).as("after a power cut").isEqualTo(3);
 
       play.finish();
       Verdict verdict = play.check();

@@ -118,7 +118,7 @@ final class ActiveFaults {
     return inForce.isEmpty() && lingering == 0;
   }
 
-  void endAll() {
+  private void endAll() {
     while (!inForce.isEmpty()) {
       inForce.getFirst().end();
     }

@@ -8,6 +8,7 @@ import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.simulator.Machine;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Faults in several steps, which chance alone would seldom put in the right order. */
@@ -16,7 +17,8 @@ record CompoundFaults(
     SimCrashFaults simCrashFaults,
     SimNetworkFaults network,
     SimDiskFaults disks,
-    QuietPeriod quietPeriod) {
+    SimRestores restores,
+    DiskDamageLimit diskDamageLimit) {
   private static final Duration LONGEST = Duration.ofSeconds(2);
 
   /**
@@ -61,38 +63,53 @@ record CompoundFaults(
    * its journal, and starts again beside brokers that never had those records or its last mark.
    */
   void loseJournalTail() {
+    harmOneOfTwoCopies(victim -> () -> disks.loseJournalTail(victim));
+  }
+
+  /** The same, with a snapshot from before those records, which shows no damage. */
+  void rollBackOneOfTwoCopies() {
+    harmOneOfTwoCopies(
+        victim -> {
+          SimRestores.Snapshot snapshot = restores.takeSnapshot(victim);
+          return () -> restores.restore(snapshot);
+        });
+  }
+
+  /** {@code prepare} is called before the records are acknowledged, and gives the harm. */
+  private void harmOneOfTwoCopies(Function<SimBroker, Runnable> prepare) {
     context.onMessage(
         seen -> seen.asks(DataRequest.Replicate.class),
         LONGEST,
-        seen -> acknowledgeOnPair(seen.sent().from(), seen.sent().to()));
+        seen -> acknowledgeOnPair(seen.sent().from(), seen.sent().to(), prepare));
     context.clientHosts().burst();
   }
 
-  private void acknowledgeOnPair(String writer, String follower) {
+  private void acknowledgeOnPair(
+      String writer, String follower, Function<SimBroker, Runnable> prepare) {
     List<SimBroker> pair =
         Stream.of(writer, follower).flatMap(name -> context.brokerNamed(name).stream()).toList();
-    if (pair.size() < 2 || quietPeriod.isCalled() || context.activeFaults().areOver()) {
+    if (pair.size() < 2 || context.activeFaults().areOver()) {
       return;
     }
     List<SimBroker> others =
         context.brokers().stream().filter(broker -> !pair.contains(broker)).toList();
     ActiveFaults.ActiveFault slow = slowDown(others);
     List<SimBroker> victimFirst = context.random().some(2, pair);
-    Runnable strike =
-        () -> loseTailOfOne(slow, victimFirst.getFirst(), victimFirst.getLast(), others);
+    Runnable harm = prepare.apply(victimFirst.getFirst());
+    Runnable strike = () -> strikeOne(slow, harm, victimFirst.getLast(), others);
     context.onMessage(
         seen -> seen.answers(DataRequest.Produce.class) && seen.sent().from().equals(writer),
         LONGEST,
         seen -> context.world().after(context.random().millis(1, 50), strike));
   }
 
-  private void loseTailOfOne(
-      ActiveFaults.ActiveFault slow, SimBroker victim, SimBroker partner, List<SimBroker> others) {
-    if (slow.isInForce() && disks.mayLoseJournalTail()) {
+  private void strikeOne(
+      ActiveFaults.ActiveFault slow, Runnable harm, SimBroker partner, List<SimBroker> others) {
+    if (slow.isInForce() && diskDamageLimit.isRepaired()) {
       slow.end();
       others.forEach(broker -> simCrashFaults.cutPower(broker, context.random().millis(5, 300)));
       simCrashFaults.cutPower(partner, context.random().millis(3_000, 6_000));
-      disks.loseJournalTail(victim);
+      harm.run();
     }
   }
 
@@ -115,18 +132,12 @@ record CompoundFaults(
             .flatMap(name -> context.brokerNamed(name).stream())
             .map(SimBroker::machine)
             .toList();
-    if (pair.size() == 2
-        && context.brokers().size() > 4
-        && !quietPeriod.isCalled()
-        && !context.activeFaults().areOver()) {
+    if (pair.size() == 2 && context.brokers().size() > 4 && !context.activeFaults().areOver()) {
       network.cutOff(pair, true).endAfter(context.random().millis(6_000, 10_000));
     }
   }
 
   private void strand(String writer) {
-    if (quietPeriod.isCalled()) {
-      return;
-    }
     List<SimBroker> others =
         context.brokers().stream().filter(broker -> !broker.toString().equals(writer)).toList();
     ActiveFaults.ActiveFault slow = slowDown(others);

@@ -16,25 +16,26 @@ final class FaultDispatcher {
   private final SimCrashFaults simCrashFaults;
   private final SimMachineFaults machines;
   private final SimNetworkFaults network;
-  private final QuietPeriod quietPeriod;
   private final DiskDamageLimit diskDamageLimit;
   private final SimDiskFaults disks;
+  private final SimRestores restores;
   private final CompoundFaults compoundFaults;
   private final SimRoster roster;
   private final SimDrains drains;
 
-  FaultDispatcher(FaultContext context, QuietPeriod quietPeriod, DiskDamageLimit diskDamageLimit) {
+  FaultDispatcher(FaultContext context, DiskDamageLimit diskDamageLimit) {
     this.context = context;
     this.random = context.random();
     this.simCrashFaults = new SimCrashFaults(context);
     this.machines = new SimMachineFaults(context);
     this.network = new SimNetworkFaults(context);
-    this.quietPeriod = quietPeriod;
     this.diskDamageLimit = diskDamageLimit;
-    this.disks = new SimDiskFaults(context, simCrashFaults, quietPeriod, diskDamageLimit);
+    this.disks = new SimDiskFaults(context, simCrashFaults, diskDamageLimit);
+    this.restores = new SimRestores(context, simCrashFaults, diskDamageLimit);
     this.roster = new SimRoster(context, simCrashFaults, network, diskDamageLimit);
     this.drains = new SimDrains(context, roster, network);
-    this.compoundFaults = new CompoundFaults(context, simCrashFaults, network, disks, quietPeriod);
+    this.compoundFaults =
+        new CompoundFaults(context, simCrashFaults, network, disks, restores, diskDamageLimit);
   }
 
   /** Whether a fault would now stay within what Keel promises to survive. */
@@ -42,10 +43,13 @@ final class FaultDispatcher {
     boolean addsBroker =
         fault == FaultKind.NEW_BROKER || fault == FaultKind.LOST_BROKER || fault == FaultKind.DRAIN;
 
-    return !quietPeriod.holds()
-        && !(fault == FaultKind.DRAIN && roster.isDraining())
+    return !(fault == FaultKind.DRAIN && roster.isDraining())
         && (!SimFaults.damagesDisk(fault) || diskDamageLimit.isRepaired())
         && (!addsBroker || roster.hasRoomForNewcomer());
+  }
+
+  void takeSnapshot(SimBroker broker) {
+    restores.takeSnapshot(broker);
   }
 
   boolean isDraining() {
@@ -77,10 +81,13 @@ final class FaultDispatcher {
       case POWER_CUT_STALEST_FIRST -> compoundFaults.cutPowerAndStartStalestFirst();
       case FAILED_FLUSH -> simCrashFaults.failFlush(victim);
       case RESTART -> simCrashFaults.stopGracefully(victim);
+      case REBOOT -> simCrashFaults.reboot(victim);
       case FULL_DISK -> disks.fill(victim);
       case WIPE -> disks.wipe(victim);
       case WIPE_SOLE_COPY -> compoundFaults.wipeSoleCopy();
-      case ROLL_BACK -> disks.rollBack(victim);
+      case ROLL_BACK -> restores.rollBack(victim);
+      case ROLL_BACK_ONE_OF_TWO_COPIES -> compoundFaults.rollBackOneOfTwoCopies();
+      case STALE_PROOF -> restores.moveVolumeAndStartOldMachine(victim);
       case FLIP_BIT -> disks.flipBit(victim);
       case READ_ERRORS -> disks.failReads(victim);
       case TRUNCATE -> disks.truncate(victim);

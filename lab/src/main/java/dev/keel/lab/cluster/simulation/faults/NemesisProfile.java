@@ -19,6 +19,7 @@ public record NemesisProfile(
       List.of(
           FaultKind.KILL,
           FaultKind.RESTART,
+          FaultKind.REBOOT,
           FaultKind.POWER_CUT,
           FaultKind.PAUSE,
           FaultKind.ISOLATE);

@@ -53,11 +53,19 @@ final class SimCrashFaults {
   }
 
   void stopGracefully(SimBroker broker) {
+    stopAndThen(broker, "stop", Machine::kill);
+  }
+
+  void reboot(SimBroker broker) {
+    stopAndThen(broker, "reboot", Machine::cutPower);
+  }
+
+  private void stopAndThen(SimBroker broker, String what, Consumer<Machine> beforeTheStart) {
     if (broker.machine().isRunning() && stopping.add(broker)) {
       activeFaults
-          .begin(FaultEffect.DOWN, broker.machine(), "stop")
+          .begin(FaultEffect.DOWN, broker.machine(), what)
           .undoneBy(() -> stopping.remove(broker))
-          .undoneBy(broker.machine()::kill)
+          .undoneBy(() -> beforeTheStart.accept(broker.machine()))
           .undoneBy(() -> start(broker))
           .endSometime();
       broker.stop();

@@ -14,24 +14,19 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** Disks that fill up, rot, go back in time or are lost. */
+/** Disks that fill up, rot or are lost. */
 final class SimDiskFaults {
 
   private final FaultContext context;
   private final RandomChoices random;
   private final SimCrashFaults simCrashFaults;
-  private final QuietPeriod quietPeriod;
   private final DiskDamageLimit diskDamageLimit;
 
   SimDiskFaults(
-      FaultContext context,
-      SimCrashFaults simCrashFaults,
-      QuietPeriod quietPeriod,
-      DiskDamageLimit diskDamageLimit) {
+      FaultContext context, SimCrashFaults simCrashFaults, DiskDamageLimit diskDamageLimit) {
     this.context = context;
     this.random = context.random();
     this.simCrashFaults = simCrashFaults;
-    this.quietPeriod = quietPeriod;
     this.diskDamageLimit = diskDamageLimit;
   }
 
@@ -98,22 +93,6 @@ final class SimDiskFaults {
     diskDamageLimit.awaitRepair();
   }
 
-  /** Takes a copy now, and puts it back some time after the broker has flushed more. */
-  void rollBack(SimBroker victim) {
-    diskDamageLimit.begin(victim);
-    Drive drive = victim.machine().drive();
-    Drive.Copy copy = drive.copy();
-    context.runLog().note("copy the disk of " + victim);
-    quietPeriod.callFor(
-        random.millis(100, 5_000),
-        () -> {
-          context.runLog().note("roll back " + victim);
-          drive.restore(copy);
-          simCrashFaults.start(victim);
-          diskDamageLimit.awaitRepair();
-        });
-  }
-
   void flipBit(SimBroker victim) {
     damage(victim, "flip a bit", Drive::flipSomeBit);
   }
@@ -137,10 +116,6 @@ final class SimDiskFaults {
         .undoneBy(() -> diskDamageLimit.awaitDiscovery(() -> true))
         .endSometime();
     files.forEach(machine.drive()::failReads);
-  }
-
-  boolean mayLoseJournalTail() {
-    return diskDamageLimit.isRepaired();
   }
 
   /** Stops the broker dead, truncates or zeroes the end of its journal, and starts it again. */

@@ -3,6 +3,7 @@ package dev.keel.lab.cluster.simulation.faults;
 import dev.keel.lab.checker.recording.FaultLog;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.traffic.AdmissionLog;
 import dev.keel.lab.cluster.traffic.RandomChoices;
 import dev.keel.lab.fault.FaultKind;
 import dev.keel.simulator.Machine;
@@ -16,12 +17,12 @@ import java.util.function.BooleanSupplier;
 /** Chooses when to inject a fault into the simulated cluster, and into which broker. */
 public final class SimNemesis {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
   private static final Duration CALM = Duration.ofMillis(5_500);
 
   private final FaultContext context;
   private final NemesisProfile nemesisProfile;
   private final RandomChoices random;
-  private final QuietPeriod quietPeriod;
   private final DiskDamageLimit diskDamageLimit;
   private final FaultDispatcher faultDispatcher;
   private final RandomVnodeSplits vnodeSplits;
@@ -49,23 +50,41 @@ public final class SimNemesis {
             runLog);
     this.nemesisProfile = nemesisProfile;
     this.vnodeSplits = vnodeSplits;
-    this.quietPeriod = new QuietPeriod(context);
     this.diskDamageLimit = new DiskDamageLimit(context);
-    this.faultDispatcher = new FaultDispatcher(context, quietPeriod, diskDamageLimit);
+    this.faultDispatcher = new FaultDispatcher(context, diskDamageLimit);
     this.lastVictim = cluster.brokers().getFirst();
   }
 
   public void begin() {
+    if (nemesisProfile.faults().contains(FaultKind.ROLL_BACK)) {
+      context.brokers().forEach(faultDispatcher::takeSnapshot);
+    }
+    watchAdmissions(new AdmissionLog(context.cluster().admin(), context.log()));
+    actAfterAGap();
+  }
+
+  private void watchAdmissions(AdmissionLog admissions) {
+    for (SimBroker broker : context.brokers()) {
+      broker
+          .view()
+          .ifPresent(
+              view ->
+                  view.map()
+                      .brokerNamed(broker.id())
+                      .ifPresent(self -> admissions.noteTenure(self, view.tenureOf(self.disk()))));
+    }
+    admissions.poll();
+    context.world().after(BETWEEN_LOOKS, () -> watchAdmissions(admissions));
+  }
+
+  private void actAfterAGap() {
     context.world().after(random.gap(nemesisProfile.gap()), this::act);
   }
 
   /** Ends every fault, and says when the last effects of them have passed. */
   public BooleanSupplier endFaults() {
     context.activeFaults().conclude();
-    return () ->
-        context.activeFaults().havePassed()
-            && !quietPeriod.isCalled()
-            && !faultDispatcher.isDraining();
+    return () -> context.activeFaults().havePassed() && !faultDispatcher.isDraining();
   }
 
   /** Takes note that the cluster has healed. */
@@ -93,9 +112,9 @@ public final class SimNemesis {
               () ->
                   context.when(
                       context.activeFaults()::havePassed,
-                      () -> context.world().after(CALM, this::begin)));
+                      () -> context.world().after(CALM, this::actAfterAGap)));
     } else {
-      begin();
+      actAfterAGap();
     }
   }
 
@@ -108,6 +127,11 @@ public final class SimNemesis {
     }
     lastVictim = victim;
     faultDispatcher.inject(fault, victim, other);
+    if (nemesisProfile.faults().contains(FaultKind.ROLL_BACK)) {
+      // Of a broker that is stopped, starting, being admitted or repairing another, as it comes.
+      SimBroker copied = random.oneIn(2) ? victim : random.any(context.brokers());
+      context.world().after(random.millis(1, 5_000), () -> faultDispatcher.takeSnapshot(copied));
+    }
     context.runLog().count("faults", fault, 1);
     if (random.oneIn(2)) {
       context.clientHosts().burst();
