@@ -14,6 +14,15 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'keel_awaited_broker{broker="gamma",job="keel"}', values: _x21 1+0x19}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{alertname="KeelWaitingForBroker"}', value: 1}]
+
+  - interval: 1m
+    input_series:
       - {series: 'keel_offline_topics{job="keel"}', values: 0+0x20 1+0x19}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 20m, exp_samples: []}

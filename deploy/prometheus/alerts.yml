@@ -80,6 +80,16 @@ groups:
             end if there is nowhere to rebuild, as with three brokers or a whole zone lost. Then start the brokers
             again, or add new ones in their zone.
 
+      - alert: KeelWaitingForBroker
+        expr: max by (job, broker) (keel_awaited_broker) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: 'Some topics and groups are stopped until broker {{ $labels.broker }} returns.'
+          description: >-
+            Another broker lost power or was restored meanwhile, so this one may have the only copy of some writes. Start
+            it with its disk, and nothing is lost. If it is gone for good, see `keel cluster give-up`.
+
       - alert: KeelUnderReplicated
         expr: sum by (job) (keel_under_replicated_segments) > 0
         for: 10m

@@ -8,6 +8,7 @@ import dev.keel.broker.identity.DataDirectory;
 import dev.keel.broker.identity.DirectoryStamp;
 import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.broker.identity.DiskQuarantinedException;
+import dev.keel.broker.identity.GivenUpDisks;
 import dev.keel.broker.identity.LastAudit;
 import dev.keel.broker.identity.LocalDisk;
 import dev.keel.broker.identity.LocalTenure;
@@ -23,6 +24,7 @@ import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.BrokerCondition;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.wire.RequestTimeouts;
@@ -101,6 +103,8 @@ public final class BrokerNode {
     Loop diskLoop = host.newLoop("metadata-files");
     directory = DataDirectory.claim(disk, settings.id(), controlLoop.random());
     directory.checkFeatureLevel(settings.featureLevels());
+    var givenUp = new GivenUpDisks(disk, controlLoop, diskLoop);
+    directory.forgetMapIf(givenUp::contains);
     Storage storage = recover(host, disk, settings, diskLoop.random());
     disk.reserveFor(storage.metadataHeadroom(), storage.sortingReserve());
     DiskIdentity identity = directory.identity();
@@ -124,7 +128,8 @@ public final class BrokerNode {
             settings.zone(),
             settings.kafka());
     var localDisk =
-        new LocalDisk(identity, disk, diskLoop, watermarkTracker, new DirectoryStamp(disk), tenure);
+        new LocalDisk(
+            identity, disk, diskLoop, watermarkTracker, new DirectoryStamp(disk), tenure, givenUp);
 
     var lastAudit = new LastAudit(disk, diskLoop);
     var proof = new MajorityProof();
@@ -176,6 +181,9 @@ public final class BrokerNode {
                     watermarkTracker,
                     storage.segments(),
                     lastAudit,
+                    () ->
+                        controlLoop.execute(
+                            () -> quarantine("An operator has given up this disk.")),
                     proof,
                     metrics.traffic(),
                     authenticator,
@@ -332,7 +340,8 @@ public final class BrokerNode {
   private void publishViewToDataPlane(ClusterView view) {
     inMinority = view.inMinority();
     this.view = view;
-    onRoster = view.map().broker(directory.identity().disk()).isPresent();
+    DiskId self = directory.identity().disk();
+    onRoster = view.map().broker(self).isPresent() && !view.isGivenUp(self);
     dataLoop.execute(() -> data.get().update(view));
   }
 }

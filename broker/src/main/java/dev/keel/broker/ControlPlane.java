@@ -230,7 +230,9 @@ final class ControlPlane implements RpcHandler {
 
   @Override
   public <R> void handle(ServerConnection caller, Request<R> request, Callback<R> done) {
-    if (wouldProveAMajorityToFenced(caller.broker(), request)) {
+    if (membership.isGivenUp(caller.broker()) && !GivenUpRequests.mayBeSent(request)) {
+      done.fail(GivenUpRequests.REFUSAL);
+    } else if (wouldProveAMajorityToFenced(caller.broker(), request)) {
       done.fail(Failure.FENCED);
     } else if (view != null && Strangers.isRefused(view.map(), caller.broker(), request)) {
       done.fail(Failure.STRANGER);
@@ -357,7 +359,7 @@ final class ControlPlane implements RpcHandler {
   @Override
   public void onNotice(ServerConnection caller, Notice notice) {
     DiskId from = caller.broker();
-    if (membership.hasSurrenderedProof()) {
+    if (membership.hasSurrenderedProof() || membership.isGivenUp(from)) {
       return;
     }
     if (from != null && notice instanceof Notice.Raft message) {
@@ -403,7 +405,7 @@ final class ControlPlane implements RpcHandler {
     router.update(next);
     quorumGate.update(next.map());
     watcher.update(next.map());
-    if (newMap) {
+    if (newMap && !next.isGivenUp(self)) {
       vnodes.host(next.map());
     }
     if (isFirst) {

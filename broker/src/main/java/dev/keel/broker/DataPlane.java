@@ -20,6 +20,7 @@ import dev.keel.broker.segment.CopySweeper;
 import dev.keel.broker.segment.DamageReporter;
 import dev.keel.broker.segment.DataContext;
 import dev.keel.broker.segment.FirstRecordScan;
+import dev.keel.broker.segment.GivenUpDiskRelease;
 import dev.keel.broker.segment.LastRecordScan;
 import dev.keel.broker.segment.ReplicaRequestHandler;
 import dev.keel.broker.segment.SegmentWriters;
@@ -113,6 +114,7 @@ final class DataPlane implements RpcHandler {
   private int absences;
 
   /**
+   * @param onReleased runs once this disk, if it was given up, has nothing left to export
    * @param control takes the requests that are not about records
    * @param onOtherRing takes a broker whose ring differs from this one's
    */
@@ -124,6 +126,7 @@ final class DataPlane implements RpcHandler {
       DurableWatermarks durableWatermarks,
       SegmentStore store,
       LastAudit lastAudit,
+      Runnable onReleased,
       MajorityProof proof,
       TrafficMetrics traffic,
       Authenticator authenticator,
@@ -163,7 +166,8 @@ final class DataPlane implements RpcHandler {
             metadata.maxSegmentRecords());
     this.writers = new SegmentWriters(context);
     this.replicaHandler = new ReplicaRequestHandler(context, writers, identity.recentBoots());
-    this.auditor = new CopyAuditor(context, writers, lastAudit);
+    this.auditor =
+        new CopyAuditor(context, writers, lastAudit, new GivenUpDiskRelease(context, onReleased));
     this.sweeper = new CopySweeper(context, writers, auditor);
     this.damage = new DamageReporter(context, writers);
     this.subscriptions = new Subscriptions(context, writers, new EndSigner(authenticator));
@@ -227,7 +231,7 @@ final class DataPlane implements RpcHandler {
     watcher.update(next.map());
     writers.update(next);
     damage.onRingKnown();
-    auditor.update(next.map());
+    auditor.update(next);
     if (next.inMinority()) {
       writers.abandonUnderReplicated();
       if (enforcer != null) {
@@ -241,6 +245,8 @@ final class DataPlane implements RpcHandler {
     Callback<R> done = request instanceof Produce ? traffic.produce.time(loop, reply) : reply;
     if (view != null && Strangers.isRefused(view.map(), caller.broker(), request)) {
       done.fail(Failure.STRANGER);
+    } else if (view != null && involvesAGivenUpDisk(view, caller, request)) {
+      done.fail(GivenUpRequests.REFUSAL);
     } else if (request instanceof Request.Echo echo) {
       echo.replyTo(done).complete(quorumGate.answer(echo));
     } else if (request instanceof Request.EchoRow row) {
@@ -278,10 +284,18 @@ final class DataPlane implements RpcHandler {
     }
   }
 
+  private boolean involvesAGivenUpDisk(
+      ClusterView now, ServerConnection caller, Request<?> request) {
+    return now.isGivenUp(caller.broker())
+        || (now.isGivenUp(identity.disk())
+            && request instanceof DataRequest<?> aboutRecords
+            && !GivenUpRequests.mayBeAnswered(aboutRecords));
+  }
+
   @Override
   public void onNotice(ServerConnection caller, Notice notice) {
     switch (notice) {
-      case Notice.Subscribe early when view == null ->
+      case Notice.Subscribe early when view == null || view.isGivenUp(identity.disk()) ->
           caller.tell(new Notice.End(early.stream(), STARTING));
       case Notice.Subscribe unsure when mayHaveMissedRevocations() ->
           caller.tell(new Notice.End(unsure.stream(), Authenticator.OUT_OF_TOUCH));

@@ -186,6 +186,11 @@ final class RequiredRights {
       case ClusterRequest.Init init -> administer("initialize the cluster");
       case ClusterRequest.RaiseFeatureLevel raise ->
           administer("raise the feature level to " + raise.level());
+      case ClusterRequest.GiveUp order ->
+          administer(
+              (order.acceptLoss() ? "give up " : "plan to give up ")
+                  + order.disks().size()
+                  + " disks");
       case ClusterRequest.SetDeparture order ->
           administer(
               "set the departure of disk "

@@ -1,9 +1,11 @@
 package dev.keel.broker.cluster;
 
 import static dev.keel.protocol.Invariant.check;
+import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.cluster.bootstrap.StartupRollbackCheck;
 import dev.keel.broker.cluster.map.ClusterMapStore;
+import dev.keel.broker.identity.GivenUpDisks;
 import dev.keel.broker.liveness.MinorityDetector;
 import dev.keel.broker.liveness.gossip.MemberList;
 import dev.keel.broker.liveness.gossip.MembershipCache;
@@ -11,6 +13,8 @@ import dev.keel.protocol.cluster.BrokerLiveness;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.EmptyDisk;
+import dev.keel.protocol.cluster.MemberState;
 import dev.keel.runtime.Deferred;
 import dev.keel.runtime.Loop;
 import java.util.ArrayList;
@@ -32,6 +36,7 @@ final class ClusterViewPublisher {
   private final MinorityDetector minorityDetector;
   private final StartupRollbackCheck rollbackCheck;
   private final MembershipCache<Map<DiskId, BrokerLiveness>> liveness;
+  private final MembershipCache<Map<DiskId, EmptyDisk>> emptyDisks;
   private final Deferred announcement;
   private final List<Consumer<ClusterView>> listeners = new ArrayList<>();
   private @Nullable ClusterView cached;
@@ -41,13 +46,19 @@ final class ClusterViewPublisher {
       Loop loop,
       MemberList members,
       ClusterMapStore mapStore,
+      GivenUpDisks givenUp,
       MinorityDetector minorityDetector,
       StartupRollbackCheck rollbackCheck) {
     this.members = members;
     this.mapStore = mapStore;
     this.minorityDetector = minorityDetector;
     this.rollbackCheck = rollbackCheck;
-    this.liveness = new MembershipCache<>(members, mapStore, () -> livenessOf(members));
+    this.liveness = new MembershipCache<>(members, mapStore, () -> livenessOf(members, givenUp));
+    this.emptyDisks =
+        new MembershipCache<>(
+            members,
+            mapStore,
+            () -> EmptyDisks.in(requireNonNull(mapStore.current()), members, givenUp));
     this.announcement = new Deferred(loop, this::announce);
     members.onChange(this::invalidate);
     mapStore.onChange(this::invalidate);
@@ -60,7 +71,11 @@ final class ClusterViewPublisher {
     if (cached == null && map != null) {
       cached =
           new ClusterView(
-              map, liveness.get(), members.leaders(), minorityDetector.inMinority(), List.of());
+              map,
+              liveness.get(),
+              members.leaders(),
+              minorityDetector.inMinority(),
+              emptyDisks.get());
     }
     return cached;
   }
@@ -70,9 +85,13 @@ final class ClusterViewPublisher {
     listeners.add(listener);
   }
 
-  private static Map<DiskId, BrokerLiveness> livenessOf(MemberList members) {
+  private static Map<DiskId, BrokerLiveness> livenessOf(MemberList members, GivenUpDisks givenUp) {
     Map<DiskId, BrokerLiveness> liveness = new LinkedHashMap<>();
-    members.all().forEach(member -> liveness.put(member.disk(), member.liveness()));
+    for (MemberState member : members.all()) {
+      MemberState believed =
+          givenUp.contains(member.disk()) ? member.with(MemberState.Health.DEAD) : member;
+      liveness.put(member.disk(), believed.liveness());
+    }
     ignoreSlownessIfWidespread(liveness);
     return Collections.unmodifiableMap(liveness);
   }

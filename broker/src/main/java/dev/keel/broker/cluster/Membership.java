@@ -17,6 +17,7 @@ import dev.keel.broker.cluster.tenure.ProofHandover;
 import dev.keel.broker.cluster.tenure.TenureStart;
 import dev.keel.broker.identity.DeclaredRestore;
 import dev.keel.broker.identity.DiskIdentity;
+import dev.keel.broker.identity.GivenUpDisks;
 import dev.keel.broker.identity.LocalDisk;
 import dev.keel.broker.identity.LocalTenure;
 import dev.keel.broker.identity.WatermarkTracker;
@@ -24,7 +25,7 @@ import dev.keel.broker.liveness.IsolationDetector;
 import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.liveness.MajoritySampler;
 import dev.keel.broker.liveness.MinorityDetector;
-import dev.keel.broker.liveness.RevocationSpread;
+import dev.keel.broker.liveness.QuorumSpread;
 import dev.keel.broker.liveness.RosterCounter;
 import dev.keel.broker.liveness.RosterPeers;
 import dev.keel.broker.liveness.gossip.AntiEntropy;
@@ -80,6 +81,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The broker's entry point to cluster membership: it wires together gossip, failure detection, the
@@ -93,6 +96,11 @@ public final class Membership {
           ErrorCode.NOT_INITIALIZED,
           "This broker has found no cluster yet: run 'keel cluster init' if there is none, or else check --seeds and that most brokers are up (all, if its directory was copied).");
 
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final Failure REVOCATION_UNHEARD =
+      Failure.unknown(
+          ErrorCode.UNAVAILABLE,
+          "The revocation is recorded, but most brokers are out of reach, and may serve the token until they hear of it.");
   private static final Duration ROUND = Duration.ofMillis(200);
   private static final Failure STARTING =
       Failure.refused(ErrorCode.UNAVAILABLE, "This broker is still starting.");
@@ -117,6 +125,8 @@ public final class Membership {
   private final AccessListStore accessList;
   private final Consumer<Failure> onMustStop;
   private final Runnable restart;
+  private final GivenUpDisks givenUp;
+  private final DiskGiveUp giveUp;
   private final LocalTenure tenure;
   private final ProofHandover handover;
   private final TenureStart tenureStart;
@@ -141,6 +151,7 @@ public final class Membership {
   private final Set<DiskId> comparingMaps = new HashSet<>();
 
   private BrokerCondition declared = BrokerCondition.HEALTHY;
+  private List<DiskId> awaited = List.of();
 
   /**
    * Begins to gossip.
@@ -164,6 +175,7 @@ public final class Membership {
       Runnable restart) {
     this.restart = restart;
     this.tenure = localDisk.tenure();
+    this.givenUp = localDisk.givenUp();
     this.accessList = accessList;
     this.onMustStop = onMustStop;
     identity = localDisk.identity();
@@ -188,6 +200,7 @@ public final class Membership {
             loop,
             identity,
             localDisk.doubts(),
+            givenUp,
             members,
             mapStore,
             rosterPeers,
@@ -200,6 +213,7 @@ public final class Membership {
             members,
             mapStore,
             accessList,
+            givenUp,
             calls,
             addresses.seeds(),
             identity.history(),
@@ -213,7 +227,7 @@ public final class Membership {
     copyCheck =
         new RunningCopyCheck(loop, members.self().broker(), rosterPeers, gossipMessenger, calls);
     viewPublisher =
-        new ClusterViewPublisher(loop, members, mapStore, minorityDetector, rollbackCheck);
+        new ClusterViewPublisher(loop, members, mapStore, givenUp, minorityDetector, rollbackCheck);
     prober = new SwimProber(loop, members, gossipMessenger, calls, this::noteProbe);
     antiEntropy =
         new AntiEntropy(loop, members, mapStore, gossipMessenger, addresses.seeds(), onMustStop);
@@ -227,6 +241,8 @@ public final class Membership {
     handover = new ProofHandover(loop, tenure, members, rosterPeers, calls);
     tenureStart = new TenureStart(loop, tenure, members, rosterPeers, handover);
     rollbackCheck.whenPassed(tenureStart::beginCountdown);
+    giveUp = new DiskGiveUp(givenUp, members, rosterPeers, calls);
+    followGiveUps();
 
     var restore = new DeclaredRestore(localDisk.disk());
     isDeclaredCopy = restore.isPending();
@@ -325,7 +341,20 @@ public final class Membership {
     declared = condition;
     // A broker in a minority is degraded: the few that it reaches may reach everyone, and can take
     // its work.
-    members.declare(condition.withDegraded(condition.degraded() || minorityDetector.inMinority()));
+    members.declare(
+        condition
+            .withDegraded(condition.degraded() || minorityDetector.inMinority())
+            .withAwaited(awaited));
+  }
+
+  /** Gossips the silent disks that this broker's replica sets are waiting for. */
+  public void declareAwaited(List<DiskId> disks) {
+    awaited = disks;
+    declare(declared);
+  }
+
+  public boolean isGivenUp(@Nullable DiskId disk) {
+    return givenUp.contains(disk);
   }
 
   /** An empty state for the root group, each time that this disk becomes one of its replicas. */
@@ -399,6 +428,10 @@ public final class Membership {
       case ClusterRequest.RaiseFeatureLevel raise ->
           mapWriter.raiseFeatureLevel(raise.level(), raise.replyTo(done));
       case Register register -> mapWriter.register(register, register.replyTo(done));
+      case ClusterRequest.GiveUp early when view() == null -> done.fail(NO_CLUSTER);
+      case ClusterRequest.GiveUp order ->
+          giveUp.run(order, requireNonNull(view()), order.replyTo(done));
+      case ClusterRequest.NoteGivenUp note -> noteGivenUp(note, note.replyTo(done));
       case ClusterRequest.HoldProof hold -> handover.hold(hold, hold.replyTo(done));
       case ClusterRequest.TakeProof take -> handover.give(take, take.replyTo(done));
       case ClusterRequest.ReadMap read -> mapWriter.readMap(read.replyTo(done));
@@ -432,7 +465,33 @@ public final class Membership {
         done.delegateFailure(
             committed ->
                 accessList.afterSave(
-                    () -> RevocationSpread.run(rosterPeers, gossipMessenger, done))));
+                    () ->
+                        QuorumSpread.run(
+                            rosterPeers,
+                            gossipMessenger::tellRevocations,
+                            REVOCATION_UNHEARD,
+                            done))));
+  }
+
+  private void noteGivenUp(ClusterRequest.NoteGivenUp note, Callback<Done> done) {
+    if (!refusesCluster(note.cluster(), done)) {
+      givenUp.add(note.disks(), done);
+    }
+  }
+
+  private void followGiveUps() {
+    givenUp.onChange(() -> members.announce(false));
+    if (givenUp.contains(identity.disk())) {
+      LOG.warn(
+          "An operator has given up this disk. The broker serves only the export of its orphaned tails, and starts again empty once none is left.");
+    } else {
+      givenUp.onChange(
+          () -> {
+            if (givenUp.contains(identity.disk())) {
+              restart.run();
+            }
+          });
+    }
   }
 
   private void beginToGossip(Loop loop) {
@@ -469,7 +528,7 @@ public final class Membership {
     antiEntropy.runRound();
     rollbackCheck.askRemainingPeers();
     // A rolled-back disk must not take its broker id back from its successor.
-    if (rollbackCheck.hasPassed()) {
+    if (rollbackCheck.hasPassed() && !givenUp.contains(identity.disk())) {
       registration.registerIfNeeded(hasNeverJoined(), rollbackCheck.startEpoch());
     }
   }

@@ -6,11 +6,13 @@ import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.runtime.Disk;
 import dev.keel.storage.Storage;
 import dev.keel.storage.format.DamageException;
 import dev.keel.storage.format.UnknownFormatException;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,13 @@ public final class DataDirectory {
       fresh.saveTo(disk);
     }
     return new DataDirectory(disk, fresh, true);
+  }
+
+  /** The map of a disk that was given up may be of a history that the cluster has lost. */
+  public void forgetMapIf(Predicate<DiskId> isGivenUp) {
+    if (isGivenUp.test(identity.disk())) {
+      identity = identity.withoutMap();
+    }
   }
 
   /** This boot's identity, once it has {@linkplain #begin begun}. */

@@ -95,6 +95,10 @@ public record DiskIdentity(
         List.of());
   }
 
+  DiskIdentity withoutMap() {
+    return new DiskIdentity(disk, broker, boot, null, past, hasJoined, null, initializers);
+  }
+
   public DiskIdentity promising(Era era) {
     return new DiskIdentity(disk, broker, boot, map, past, hasJoined, era, initializers);
   }

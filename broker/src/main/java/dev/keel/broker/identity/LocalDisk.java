@@ -16,7 +16,8 @@ public record LocalDisk(
     Loop diskLoop,
     WatermarkTracker watermarkTracker,
     DirectoryStamp stamp,
-    LocalTenure tenure) {
+    LocalTenure tenure,
+    GivenUpDisks givenUp) {
 
   /** Each sign that the directory is a copy, with how an operator overrules it. */
   public List<String> doubts() {

@@ -14,6 +14,7 @@ import java.util.List;
 public final class StateMetrics {
   private final Gauge brokers;
   private final Gauge conditions;
+  private final Gauge awaited;
   private final Gauge vnodes;
   private final Gauge ledVnodes;
   private final Gauge topics;
@@ -35,6 +36,11 @@ public final class StateMetrics {
             "broker_condition",
             "1 while this broker is in a minority, degraded, full or stopping.",
             "condition");
+    awaited =
+        metrics.gauge(
+            "awaited_broker",
+            "1 for each absent broker that a replica set here waits for, since another may have lost writes.",
+            "broker");
     vnodes =
         metrics.gauge(
             "cluster_vnodes", "Vnodes on the ring. 0 until this broker has found its cluster.");
@@ -73,6 +79,8 @@ public final class StateMetrics {
 
     BrokerLiveness seen = view.liveness().get(self);
     BrokerCondition condition = seen == null ? BrokerCondition.HEALTHY : seen.condition();
+    awaited.clear();
+    view.namesOf(condition.awaited()).forEach(name -> awaited.labelValues(name.value()).set(1));
     conditions.labelValues("minority").set(view.inMinority() ? 1 : 0);
     conditions.labelValues("degraded").set(condition.degraded() ? 1 : 0);
     conditions.labelValues("full").set(condition.full() ? 1 : 0);

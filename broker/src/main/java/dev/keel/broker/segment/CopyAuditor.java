@@ -8,6 +8,7 @@ import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Vnode;
@@ -59,6 +60,7 @@ public final class CopyAuditor {
   private final SegmentStore store;
   private final SegmentWriters writers;
   private final LastAudit lastAudit;
+  private final GivenUpDiskRelease release;
   private final Deque<Asked> asked = new ArrayDeque<>();
 
   /** The end of each copy in the audit that is under way. */
@@ -69,6 +71,7 @@ public final class CopyAuditor {
 
   private boolean inFlight;
   private @Nullable ClusterMap map;
+  private boolean isGivenUp;
 
   /** Numbers the audits of all copies, so that a new one ends the last. */
   private int pass;
@@ -81,14 +84,22 @@ public final class CopyAuditor {
    */
   private long passEpoch;
 
-  public CopyAuditor(DataContext context, SegmentWriters writers, LastAudit lastAudit) {
+  public CopyAuditor(
+      DataContext context,
+      SegmentWriters writers,
+      LastAudit lastAudit,
+      GivenUpDiskRelease release) {
+    this.release = release;
     this.lastAudit = lastAudit;
     this.context = context;
     this.store = context.store();
     this.writers = writers;
   }
 
-  public void update(ClusterMap next) {
+  public void update(ClusterView view) {
+    ClusterMap next = view.map();
+    // A disk that hears of it while it runs starts again, and only that start's audit counts.
+    isGivenUp |= map == null && view.isGivenUp(context.self());
     ClusterMap last = map;
     map = next;
     if (last != null && last.epoch() == next.epoch()) {
@@ -102,7 +113,7 @@ public final class CopyAuditor {
             || (next.isServing(self)
                 && (!last.isServing(self) || next.wasGivenUpAfter(self, last.epoch())))
             || (isOverdue() && next.ring().lastRecoveryEpoch() > last.epoch());
-    if (isKnown && isDue) {
+    if ((isKnown || isGivenUp) && isDue) {
       beginPass();
     }
   }
@@ -136,6 +147,8 @@ public final class CopyAuditor {
   private void endPass() {
     if (passIncomplete) {
       beginPass();
+    } else if (isGivenUp) {
+      release.await();
     } else if (isOverdue() && passEpoch > 0) {
       lastAudit.advanceTo(passEpoch);
     }
@@ -177,7 +190,11 @@ public final class CopyAuditor {
           (segment, done) -> asked.add(new Asked(segment, done)),
           result -> {
             passIncomplete |= result instanceof Result.Failed;
-            schedulePage(ofPass, page.getLast());
+            if (isGivenUp && !passIncomplete) {
+              listPage(ofPass, page.getLast());
+            } else {
+              schedulePage(ofPass, page.getLast());
+            }
           });
       auditAsked();
     } else if (ofPass == pass) {

@@ -7,6 +7,7 @@ import dev.keel.broker.cluster.map.RootCommand;
 import dev.keel.broker.identity.DataDirectory;
 import dev.keel.broker.identity.DirectoryStamp;
 import dev.keel.broker.identity.DiskIdentity;
+import dev.keel.broker.identity.GivenUpDisks;
 import dev.keel.broker.identity.LocalDisk;
 import dev.keel.broker.identity.LocalTenure;
 import dev.keel.broker.identity.ProofStore;
@@ -117,7 +118,8 @@ final class MembershipNode {
                 diskLoop,
                 watermarkTracker,
                 new DirectoryStamp(machine.disk()),
-                tenure),
+                tenure,
+                new GivenUpDisks(machine.disk(), loop, diskLoop)),
             addresses,
             VersionRange.FEATURE_LEVELS,
             new AccessListStore(Authenticator.disabled(), loop, machine.disk(), diskLoop),
@@ -207,7 +209,17 @@ final class MembershipNode {
     var hello =
         new ClusterRequest.Exchange(
             new GossipMessage(
-                null, 0, stranger, List.of(), List.of(), null, null, true, Bytes.EMPTY));
+                null,
+                0,
+                stranger,
+                List.of(),
+                List.of(),
+                null,
+                null,
+                true,
+                Bytes.EMPTY,
+                0,
+                List.of()));
     return ((Result.Ok<GossipMessage>) ask(hello)).value().sender().incarnation();
   }
 

@@ -135,7 +135,8 @@ final class PlannerFixture {
     for (Broker broker : map.roster()) {
       DiskId disk = broker.disk();
       BrokerCondition condition =
-          new BrokerCondition(false, false, degraded.contains(disk), full.contains(disk), false, 0);
+          new BrokerCondition(
+              false, false, degraded.contains(disk), full.contains(disk), false, 0, List.of());
       liveness.put(
           disk,
           new BrokerLiveness(
@@ -148,7 +149,7 @@ final class PlannerFixture {
               false,
               Tenure.FIRST));
     }
-    return new ClusterView(map, liveness, List.of(), inMinority, List.of());
+    return new ClusterView(map, liveness, List.of(), inMinority, Map.of());
   }
 
   private Broker newBroker(@Nullable Zone zone) {

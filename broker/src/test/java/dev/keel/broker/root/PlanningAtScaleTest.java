@@ -77,7 +77,7 @@ class PlanningAtScaleTest {
             return super.get(disk);
           }
         };
-    var view = new ClusterView(cluster.map, counting, List.of(), false, List.of());
+    var view = new ClusterView(cluster.map, counting, List.of(), false, Map.of());
     ReplicaPlanner.plan(cluster.map, view, (group, disk) -> false);
     return looks;
   }

@@ -12,6 +12,7 @@ import dev.keel.client.internal.InternalClient;
 import dev.keel.client.internal.admin.BrokerDrains;
 import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.client.internal.admin.GiveUpPlan;
 import dev.keel.gateway.json.ClusterJson;
 import dev.keel.protocol.cluster.VnodeId;
 import java.time.Duration;
@@ -156,6 +157,34 @@ public final class ClusterCommands {
       new DrainWatch(drains, output)
           .follow(drains.remove(broker).join(), DrainProgress.State.ABSENT);
     }
+  }
+
+  @Command(
+      name = "give-up",
+      description = "Stop waiting for absent brokers. Their disks count as empty, for good.",
+      footer = "  keel cluster give-up gamma:7400 --accept-loss")
+  void giveUp(
+      @Parameters(paramLabel = "BROKER", arity = "0..*", description = BROKER_HELP)
+          @Nullable List<String> brokers,
+      @Option(names = "--zone", paramLabel = "NAME", description = "All the brokers of this zone.")
+          @Nullable String zone,
+      // Ends a wait, which is no gain to measure. Off, since the absent disks may have the only
+      // copy of a write. Give it once those brokers are off for good, and the report without it
+      // has been read (journal/continuity-proof.md).
+      @Option(
+              names = "--accept-loss",
+              description = "Give up what only those disks have. Without it, nothing changes.")
+          boolean acceptLoss) {
+    List<String> names = brokers == null ? List.of() : brokers;
+    ArgumentConverters.require(
+        names.isEmpty() == (zone != null), "Name the brokers, or give --zone, but not both.");
+    GiveUpPlan plan =
+        server.ask(
+            admin ->
+                zone == null
+                    ? admin.giveUps().ofBrokers(names, acceptLoss)
+                    : admin.giveUps().ofZone(zone, acceptLoss));
+    GiveUpReport.of(plan, acceptLoss).print(output);
   }
 
   @Command(

@@ -51,7 +51,7 @@ record RootRecoveryReport(
     return brokers.stream().map(BrokerId::value).toList();
   }
 
-  private static String commas(List<String> names) {
+  static String commas(List<String> names) {
     return names.isEmpty() ? "none" : String.join(", ", names);
   }
 }

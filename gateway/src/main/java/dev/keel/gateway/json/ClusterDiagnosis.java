@@ -44,6 +44,10 @@ final class ClusterDiagnosis {
           "The broker that answered reaches fewer than half of the cluster, so this is only its side.",
           "Start the brokers that are down. If they are running, mend the network, and ask one of them with --server.");
     }
+    addFor(
+        "Some topics and groups wait for absent brokers, since another started with no proof that it has all its writes. They wait for",
+        brokers(view.awaitedDisks()::contains),
+        "Start each with its disk, and nothing is lost. If one is gone for good, see keel cluster give-up.");
     if (status.root() == null
         && 2 * view.map().root().disks().stream().filter(view::isUp).count()
             <= view.map().root().disks().size()) {
@@ -96,8 +100,16 @@ final class ClusterDiagnosis {
     RootStatus root = status.root();
     List<DiskId> unresponsive = root == null ? List.of() : root.unresponsive();
     addFor(
+        "Brokers whose disk was given up",
+        brokers(view::isGivenUp),
+        "Start each again, or add a broker. One that has its old disk starts empty once its orphaned tails are discarded.");
+    addFor(
         "Brokers that are down",
-        brokers(disk -> map.isServing(disk) && (!view.isUp(disk) || unresponsive.contains(disk))),
+        brokers(
+            disk ->
+                map.isServing(disk)
+                    && !view.isGivenUp(disk)
+                    && (!view.isUp(disk) || unresponsive.contains(disk))),
         "Read the end of each one's log, and start it again. After --lost-after its data is rebuilt on others.");
     addFor(
         "Brokers that run on another data directory than their own",
@@ -105,7 +117,7 @@ final class ClusterDiagnosis {
         "Mount each one's volume, and restart it. If its disk is gone, its log says what it waits for.");
     addFor(
         "Brokers that are lost",
-        brokers(disk -> !view.isUp(disk) && map.lost().contains(disk)),
+        brokers(disk -> !view.isUp(disk) && !view.isGivenUp(disk) && map.lost().contains(disk)),
         "Their data is rebuilt on others, if there are enough. Start each again, even with an empty directory, or add a broker.");
     addFor(
         "Brokers whose disk is full",

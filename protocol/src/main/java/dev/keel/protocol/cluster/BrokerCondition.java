@@ -1,5 +1,7 @@
 package dev.keel.protocol.cluster;
 
+import java.util.List;
+
 /**
  * A running broker's fitness for work, as it reports that by gossip. It steers work away from that
  * broker, and no answer's rightness rests on it.
@@ -10,6 +12,8 @@ package dev.keel.protocol.cluster;
  * @param full its disk has no free space for more records
  * @param fullForMetadata nor has it any for new topics or groups
  * @param writeLoad what its writers take in, as {@link WriteLoads} counts it
+ * @param awaited the silent disks that its replica sets wait for, since a replica that does answer
+ *     may have lost writes
  */
 public record BrokerCondition(
     boolean stopping,
@@ -17,11 +21,17 @@ public record BrokerCondition(
     boolean degraded,
     boolean full,
     boolean fullForMetadata,
-    int writeLoad) {
+    int writeLoad,
+    List<DiskId> awaited) {
   public static final BrokerCondition HEALTHY =
-      new BrokerCondition(false, false, false, false, false, 0);
+      new BrokerCondition(false, false, false, false, false, 0, List.of());
 
   public BrokerCondition withDegraded(boolean isDegraded) {
-    return new BrokerCondition(stopping, slow, isDegraded, full, fullForMetadata, writeLoad);
+    return new BrokerCondition(
+        stopping, slow, isDegraded, full, fullForMetadata, writeLoad, awaited);
+  }
+
+  public BrokerCondition withAwaited(List<DiskId> disks) {
+    return new BrokerCondition(stopping, slow, degraded, full, fullForMetadata, writeLoad, disks);
   }
 }

@@ -3,6 +3,10 @@ package dev.keel.protocol.cluster;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One broker's view of the cluster: the agreed map, and the hints that gossip adds to it.
@@ -15,7 +19,7 @@ public record ClusterView(
     Map<DiskId, BrokerLiveness> liveness,
     List<LeaderHint> leaders,
     boolean inMinority,
-    List<DiskId> emptyDisks) {
+    Map<DiskId, EmptyDisk> emptyDisks) {
   public Optional<Address> addressOf(DiskId disk) {
     BrokerLiveness seen = liveness.get(disk);
     return seen != null ? Optional.of(seen.address()) : map.broker(disk).map(Broker::address);
@@ -36,7 +40,24 @@ public record ClusterView(
    * nothing: an operator has given the disk up, or an empty broker stands in for it.
    */
   public boolean countsAsEmpty(DiskId disk) {
-    return emptyDisks.contains(disk);
+    return emptyDisks.containsKey(disk);
+  }
+
+  /** Such a disk is never {@link #isUp up}, even while it runs. */
+  public boolean isGivenUp(@Nullable DiskId disk) {
+    return disk != null && emptyDisks.getOrDefault(disk, EmptyDisk.REPLACED) != EmptyDisk.REPLACED;
+  }
+
+  public boolean isBackForExport(DiskId disk) {
+    return emptyDisks.get(disk) == EmptyDisk.BACK_FOR_EXPORT;
+  }
+
+  /** The disks without which some replica set cannot go on, though most of its replicas answer. */
+  public Set<DiskId> awaitedDisks() {
+    return liveness.values().stream()
+        .filter(BrokerLiveness::up)
+        .flatMap(broker -> broker.condition().awaited().stream())
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   public boolean isUp(DiskId disk) {

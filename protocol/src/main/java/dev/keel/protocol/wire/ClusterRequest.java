@@ -185,6 +185,18 @@ public sealed interface ClusterRequest<R> extends Request<R> {
   record TakeProof(DiskId disk, BrokerId taker)
       implements ClusterRequest<ContinuityProof>, BetweenBrokers {}
 
+  /**
+   * Asks any broker to make some absent disks count as empty, for good, and to tell the others.
+   * Without {@code acceptLoss} it only checks that it could.
+   */
+  @Tag(572)
+  record GiveUp(List<DiskId> disks, boolean acceptLoss) implements ClusterRequest<Done> {}
+
+  /** Tells a broker of a {@link GiveUp}. It answers once that is on its disk. */
+  @Tag(573)
+  record NoteGivenUp(ClusterId cluster, List<DiskId> disks)
+      implements ClusterRequest<Done>, BetweenBrokers {}
+
   /** Asks the root's leader to raise the feature level to at least {@code level}. */
   @Tag(530)
   record RaiseFeatureLevel(int level) implements ClusterRequest<ClusterMap> {}

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.cluster.map.ClusterMapStore;
 import dev.keel.broker.identity.DiskIdentity;
+import dev.keel.broker.identity.GivenUpDisks;
 import dev.keel.broker.liveness.RosterPeers;
 import dev.keel.broker.liveness.gossip.MemberList;
 import dev.keel.broker.liveness.gossip.TimedCalls;
@@ -84,6 +85,7 @@ public final class StartupRollbackCheck {
   private final Loop loop;
   private final DiskIdentity identity;
   private final List<String> doubts;
+  private final GivenUpDisks givenUp;
   private final MemberList members;
   private final ClusterMapStore mapStore;
   private final RosterPeers rosterPeers;
@@ -115,6 +117,7 @@ public final class StartupRollbackCheck {
       Loop loop,
       DiskIdentity identity,
       List<String> doubts,
+      GivenUpDisks givenUp,
       MemberList members,
       ClusterMapStore mapStore,
       RosterPeers rosterPeers,
@@ -134,7 +137,8 @@ public final class StartupRollbackCheck {
     this.calls = calls;
     this.onRollback = onRollback;
     this.onMustStop = onMustStop;
-    this.state = identity.isNew() ? State.PASSED : State.ASKING;
+    this.givenUp = givenUp;
+    this.state = hasNothingToAnswerFor() ? State.PASSED : State.ASKING;
     this.startNanos = loop.nanoTime();
     this.startEpoch = identity.map() == null ? 0 : identity.map().epoch();
     this.lastEpoch = startEpoch;
@@ -200,7 +204,7 @@ public final class StartupRollbackCheck {
   }
 
   public void askRemainingPeers() {
-    if (identity.isNew() || state == State.FAILED) {
+    if (hasNothingToAnswerFor() || state == State.FAILED) {
       return;
     }
     for (Broker peer : rosterPeers.others()) {
@@ -291,6 +295,10 @@ public final class StartupRollbackCheck {
     return rosterPeers.others().stream().filter(peer -> !answered.contains(peer.id())).count();
   }
 
+  private boolean hasNothingToAnswerFor() {
+    return identity.isNew() || givenUp.contains(identity.disk());
+  }
+
   private void ask(Broker peer) {
     Runnable ended =
         () -> {
@@ -317,7 +325,7 @@ public final class StartupRollbackCheck {
   }
 
   private void hear(CheckDisk.Verdict verdict) {
-    if (state == State.FAILED) {
+    if (state == State.FAILED || givenUp.contains(verdict.history().disk())) {
       return;
     }
     fence.hear(verdict);

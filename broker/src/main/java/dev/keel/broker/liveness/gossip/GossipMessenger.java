@@ -2,6 +2,7 @@ package dev.keel.broker.liveness.gossip;
 
 import dev.keel.broker.access.AccessListStore;
 import dev.keel.broker.cluster.map.ClusterMapStore;
+import dev.keel.broker.identity.GivenUpDisks;
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.access.AccessList;
@@ -32,6 +33,7 @@ public final class GossipMessenger {
   private final MemberList members;
   private final ClusterMapStore saved;
   private final AccessListStore accessList;
+  private final GivenUpDisks givenUp;
   private final TimedCalls calls;
   private final List<Address> seeds;
   private final DiskHistory history;
@@ -46,6 +48,7 @@ public final class GossipMessenger {
       MemberList members,
       ClusterMapStore saved,
       AccessListStore accessList,
+      GivenUpDisks givenUp,
       TimedCalls calls,
       List<Address> seeds,
       DiskHistory history,
@@ -59,6 +62,7 @@ public final class GossipMessenger {
     this.accessList = accessList;
     this.members = members;
     this.saved = saved;
+    this.givenUp = givenUp;
     this.calls = calls;
   }
 
@@ -157,7 +161,7 @@ public final class GossipMessenger {
   public void answerPing(GossipMessage gossip, Callback<GossipMessage> done) {
     var reply =
         hear(gossip)
-            .map(heard -> withTokensFor(heard, newsFor(heard.sender().disk())))
+            .map(heard -> withWhatIsLackedBy(heard, newsFor(heard.sender().disk())))
             .map(news -> news.paddedWith(gossip.padding()));
     if (gossip.accessUpdate() == null) {
       done.complete(reply);
@@ -167,7 +171,7 @@ public final class GossipMessenger {
   }
 
   public Result<GossipMessage> answerExchange(GossipMessage gossip) {
-    return hear(gossip).map(heard -> withTokensFor(heard, everything()));
+    return hear(gossip).map(heard -> withWhatIsLackedBy(heard, everything()));
   }
 
   private void call(
@@ -204,16 +208,20 @@ public final class GossipMessenger {
         accessList.version(),
         null,
         hasPassedCheck.getAsBoolean(),
-        Bytes.EMPTY);
+        Bytes.EMPTY,
+        givenUp.digest(),
+        List.of());
   }
 
   /**
-   * The reply carries what the caller's list lacks. So a broker that wakes or restarts has every
+   * The reply carries what the caller's lists lack. So a broker that wakes or restarts has every
    * revocation that a peer knows as soon as that peer has answered it once.
    */
-  private GossipMessage withTokensFor(GossipMessage heard, GossipMessage reply) {
+  private GossipMessage withWhatIsLackedBy(GossipMessage heard, GossipMessage reply) {
     return Objects.equals(heard.cluster(), reply.cluster())
-        ? reply.with(accessList.updateFor(heard.accessVersion()))
+        ? reply
+            .with(accessList.updateFor(heard.accessVersion()))
+            .withGivenUp(heard.givenUpDigest() == givenUp.digest() ? List.of() : givenUp.all())
         : reply;
   }
 
@@ -230,6 +238,11 @@ public final class GossipMessenger {
   private Result<GossipMessage> hear(GossipMessage gossip, Address from) {
     ClusterId ours = saved.cluster();
     ClusterId theirs = gossip.cluster();
+    if (givenUp.contains(gossip.sender().disk())) {
+      // Only its whereabouts are of use. Its map and its leaders may be of a lost history.
+      members.hear(gossip.sender());
+      return Result.ok(gossip);
+    }
     if (Objects.equals(ours, theirs)) {
       messagesHeard += gossip.sender().disk().equals(members.self().broker().disk()) ? 0 : 1;
       members.meet(gossip.sender());
@@ -238,6 +251,10 @@ public final class GossipMessenger {
       if (isOnRoster(gossip.sender())) {
         gossip.leaders().forEach(members::hear);
         hearOfTokens(gossip);
+        givenUp.add(gossip.givenUp(), Callback.ignore());
+      } else if (gossip.checked() && gossip.givenUp().contains(members.self().disk())) {
+        // All the brokers that this one knew may have been replaced since.
+        givenUp.add(gossip.givenUp(), Callback.ignore());
       }
     } else if (ours != null && theirs != null) {
       return Result.refused(

@@ -106,7 +106,8 @@ public final class HealthMonitor {
             degraded.isStalling(),
             data.full(),
             data.fullForMetadata(),
-            data.writeLoad());
+            data.writeLoad(),
+            List.of());
     if (now.degraded() && !condition.degraded()) {
       LOG.warn(
           "This broker keeps stalling, or its disk or network is slow, so it asks others to take its work.");

@@ -257,6 +257,7 @@ public final class TopicLeader {
           .forEach((disk, n) -> needed.merge(disk, n, Integer::sum));
       needed.keySet().retainAll(context.map().departures().keySet());
     }
+    needed.putAll(orphans.possibleTailsOfGivenUpDisks());
     return needed;
   }
 

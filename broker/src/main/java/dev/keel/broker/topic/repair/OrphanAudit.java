@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.state.PossibleTail;
+import dev.keel.broker.topic.state.PossibleTails;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.Bytes;
 import dev.keel.common.Done;
@@ -87,8 +88,22 @@ public final class OrphanAudit {
     return counts;
   }
 
+  /**
+   * The same for each disk that was given up, which keeps its copies until it has none of these.
+   */
+  public Map<DiskId, Integer> possibleTailsOfGivenUpDisks() {
+    PossibleTails tails = context.topics().tails();
+    Map<DiskId, Integer> counts = new LinkedHashMap<>();
+    tails.holders().stream()
+        .filter(context.view().get()::isGivenUp)
+        .forEach(holder -> counts.put(holder, (int) tails.heldBy(holder).count()));
+    return counts;
+  }
+
   public void runRound() {
-    context.topics().tails().holders().stream().filter(context::isUsable).forEach(this::audit);
+    context.topics().tails().holders().stream()
+        .filter(holder -> context.isUsable(holder) || context.view().get().isBackForExport(holder))
+        .forEach(this::audit);
   }
 
   public ListOrphans.Tails list(TopicName topic) {

@@ -214,6 +214,10 @@ public final class ClusterAdmin {
     return session.submit(done -> new RootRecoveryCall(session, acceptLoss, done).attempt());
   }
 
+  public DiskGiveUps giveUps() {
+    return new DiskGiveUps(session);
+  }
+
   public VnodeRecoveries vnodeRecoveries() {
     return new VnodeRecoveries(session);
   }

@@ -331,6 +331,12 @@ public final class SimCluster {
         List.of(broker.machine()), othersThan(broker).stream().map(SimBroker::machine).toList());
   }
 
+  /** Does as {@code keel cluster give-up --accept-loss}, once gossip has them down. */
+  public void giveUp(SimBroker... absent) {
+    List<String> names = Stream.of(absent).map(SimBroker::toString).toList();
+    awaitAnswer(() -> admin().giveUps().ofBrokers(names, true), plan -> true);
+  }
+
   /** Stops a broker now, and wakes it after {@code duration}. */
   public void pause(SimBroker broker, Duration duration) {
     broker.machine().pause();

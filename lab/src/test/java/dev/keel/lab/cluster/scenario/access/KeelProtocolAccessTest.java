@@ -249,6 +249,7 @@ class KeelProtocolAccessTest {
         row(new ClusterRequest.ReadMap()),
         row(new ClusterRequest.Init(3, 4, 1 << 20), Permission.cluster(ADMIN)),
         row(new ClusterRequest.RaiseFeatureLevel(0), Permission.cluster(ADMIN)),
+        row(new ClusterRequest.GiveUp(List.of(noDisk), false), Permission.cluster(ADMIN)),
         row(new ClusterRequest.SetDeparture(noDisk, null, 0), Permission.cluster(ADMIN)),
         row(
             new ClusterRequest.CreateAccessToken(policy, Bytes.EMPTY, 0),
