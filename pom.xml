@@ -19,7 +19,6 @@
     <module>runtime</module>
     <module>simulator</module>
     <module>storage</module>
-    <module>microraft</module>
     <module>raft</module>
     <module>broker</module>
     <module>client</module>
@@ -68,11 +67,6 @@
       <dependency>
         <groupId>dev.keel</groupId>
         <artifactId>keel-raft</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>dev.keel</groupId>
-        <artifactId>keel-microraft</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

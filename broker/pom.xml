@@ -21,7 +21,7 @@
     </dependency>
     <dependency>
       <groupId>dev.keel</groupId>
-      <artifactId>keel-microraft</artifactId>
+      <artifactId>keel-raft</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.keel</groupId>

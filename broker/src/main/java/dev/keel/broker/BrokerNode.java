@@ -161,7 +161,6 @@ public final class BrokerNode {
                   identity.disk(),
                   settings.id(),
                   watermarkTracker.controlWatermarks(),
-                  watermarkTracker::saveOnControlLoop,
                   membership,
                   this::passDataLoopGate,
                   storage.raftLogs(),

@@ -16,7 +16,7 @@ import dev.keel.broker.monitoring.BrokerMetrics;
 import dev.keel.broker.monitoring.PeerEventLog;
 import dev.keel.broker.monitoring.VnodeEventLog;
 import dev.keel.broker.raft.RaftHost;
-import dev.keel.broker.raft.api.WatermarkStore;
+import dev.keel.broker.raft.api.DiskFacts;
 import dev.keel.broker.root.RootRecovery;
 import dev.keel.broker.root.RootReplica;
 import dev.keel.broker.root.RootWitness;
@@ -101,7 +101,6 @@ final class ControlPlane implements RpcHandler {
       DiskId self,
       BrokerId brokerName,
       WatermarkExchange watermarks,
-      WatermarkStore watermarkStore,
       Membership membership,
       QuorumCheck dataLoopGate,
       RaftLogStore raftLogs,
@@ -131,13 +130,28 @@ final class ControlPlane implements RpcHandler {
         new RaftHost(
             loop,
             self,
+            () -> view().tenureOf(self),
+            membership::tenureSuperseded,
             raftLogs,
-            watermarkStore,
             (to, group, message) ->
                 peers.tell(
                     to, new Notice.Raft(group, message, Era.of(view().map().epoch()).value())),
-            disk -> view().isFit(disk),
-            disk -> view().isSlow(disk),
+            new DiskFacts() {
+              @Override
+              public boolean isFit(DiskId disk) {
+                return view().isFit(disk);
+              }
+
+              @Override
+              public boolean isSlow(DiskId disk) {
+                return view().isSlow(disk);
+              }
+
+              @Override
+              public boolean countsAsEmpty(DiskId disk) {
+                return view().countsAsEmpty(disk);
+              }
+            },
             peers::timeoutDoublings,
             metadata.minBytesBetweenSnapshots());
     this.router = new VnodeRouter(loop, peers, retries);
@@ -177,7 +191,8 @@ final class ControlPlane implements RpcHandler {
             watermarks,
             authenticator.isEnabled() ? new BrokersOnlyHandler(authenticator, this) : this,
             metadata.heapBytes());
-    raft.onDivergence(() -> vnodes.host(view().map()));
+
+    raft.onEmptied(() -> vnodes.host(view().map()));
     membership.onChange(peerLog::update);
     membership.onChange(this::update);
     peers.listen(peerLog);
@@ -344,8 +359,7 @@ final class ControlPlane implements RpcHandler {
       case InspectRoot inspect -> root.inspect(inspect.replyTo(done));
       case Request.RecoverVnode recover -> root.recoverVnode(recover, recover.replyTo(done));
       case Request.SplitVnode split -> root.splitVnode(split, split.replyTo(done));
-      case Request.ReinstateVnode reinstate -> root.reinstate(reinstate, reinstate.replyTo(done));
-      case Request.ReportVoters report -> root.noteVoters(report, report.replyTo(done));
+
       case Request.RecoverRoot recover -> rootRecovery.recover(recover, recover.replyTo(done));
       case Request.SurveyRoot survey -> rootWitness.answer(survey, survey.replyTo(done));
       case Relay<?> relay -> relay(relay, done);
@@ -399,7 +413,7 @@ final class ControlPlane implements RpcHandler {
     boolean newMap = view == null || view.map().epoch() < next.map().epoch();
     boolean newEra =
         Era.of(next.map().epoch()).isAfter(view == null ? Era.FIRST : Era.of(view.map().epoch()));
-    boolean isFirst = view == null;
+
     view = next;
     lineage.serveWith(next.map());
     router.update(next);
@@ -408,9 +422,7 @@ final class ControlPlane implements RpcHandler {
     if (newMap && !next.isGivenUp(self)) {
       vnodes.host(next.map());
     }
-    if (isFirst) {
-      raft.skipTerms(membership.termGaps()::gapFor);
-    }
+
     if (newEra) {
       rootWitness.checkLogs();
     }

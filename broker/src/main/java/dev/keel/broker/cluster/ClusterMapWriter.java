@@ -3,7 +3,6 @@ package dev.keel.broker.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.access.AccessListStore;
-import dev.keel.broker.cluster.bootstrap.TermGaps;
 import dev.keel.broker.cluster.map.ClusterMapStore;
 import dev.keel.broker.cluster.map.RootCommand;
 import dev.keel.broker.cluster.map.RootState;
@@ -79,7 +78,7 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
     if (saved != null) {
       mapStore.offer(committedMap(saved));
     }
-    if (state.termsSinceLastSkip(won.term()) >= TermGaps.SHORTEST) {
+    if (state.mustSkipEpochsIn(won.term())) {
       propose(new RootCommand.SkipEpochs(), Callback.ignore());
     }
   }

@@ -9,7 +9,6 @@ import dev.keel.broker.cluster.bootstrap.RollbackWitness;
 import dev.keel.broker.cluster.bootstrap.RunningCopyCheck;
 import dev.keel.broker.cluster.bootstrap.StartupRollbackCheck;
 import dev.keel.broker.cluster.bootstrap.SupersededCheck;
-import dev.keel.broker.cluster.bootstrap.TermGaps;
 import dev.keel.broker.cluster.map.ClusterMapStore;
 import dev.keel.broker.cluster.map.RootCommand;
 import dev.keel.broker.cluster.map.RootState;
@@ -145,7 +144,6 @@ public final class Membership {
   private final StartupRollbackCheck rollbackCheck;
   private final AntiEntropy antiEntropy;
   private final ClusterInitializer initializer;
-  private final TermGaps termGaps;
   private final ClusterMapWriter mapWriter;
   private final BrokerRegistration registration;
   private final Set<DiskId> comparingMaps = new HashSet<>();
@@ -237,7 +235,6 @@ public final class Membership {
     mapWriter = new ClusterMapWriter(loop, members, mapStore, accessList, gossipMessenger);
     registration =
         new BrokerRegistration(members, mapStore, connections, gossipMessenger, onMustStop);
-    termGaps = new TermGaps(rollbackCheck::isAbsent, true, loop.random());
     handover = new ProofHandover(loop, tenure, members, rosterPeers, calls);
     tenureStart = new TenureStart(loop, tenure, members, rosterPeers, handover);
     rollbackCheck.whenPassed(tenureStart::beginCountdown);
@@ -248,6 +245,7 @@ public final class Membership {
     isDeclaredCopy = restore.isPending();
     rollbackCheck.whenPassed(() -> localDisk.diskLoop().execute(restore::complete));
     connections.listen(new SupersededCheck(mapStore, onMustStop));
+
     mapStore.onMustStop(onMustStop);
     mapStore.onChange(() -> members.announce(false));
     mapStore.onChange(minorityDetector::rosterChanged);
@@ -360,10 +358,6 @@ public final class Membership {
   /** An empty state for the root group, each time that this disk becomes one of its replicas. */
   public StateMachine<RootCommand, ClusterMap> newRootState() {
     return mapWriter.newState();
-  }
-
-  public TermGaps termGaps() {
-    return termGaps;
   }
 
   /** Goes with {@link #newRootState}. It spreads the root's leader itself. */

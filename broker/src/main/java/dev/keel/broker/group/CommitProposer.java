@@ -4,13 +4,14 @@ import dev.keel.broker.group.state.CommitEffect;
 import dev.keel.broker.group.state.Group;
 import dev.keel.broker.group.state.GroupCommand;
 import dev.keel.broker.group.state.GroupStateMachine;
-import dev.keel.broker.limits.RaftTimings;
 import dev.keel.common.Done;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.GroupRequest.Commit;
+import dev.keel.raft.core.RaftTimings;
 import dev.keel.runtime.Loop;
+import java.time.Duration;
 
 /**
  * Proposes members' cursor commits to the Raft log.
@@ -22,6 +23,12 @@ import dev.keel.runtime.Loop;
  * backs always has its round.
  */
 final class CommitProposer {
+  /**
+   * For this long after a commit reached a quorum, the next one skips its ReadIndex round. It ends
+   * before followers could start an election.
+   */
+  private static final long RECENT_QUORUM_NANOS =
+      Duration.ofMillis(RaftTimings.LEADER_TIMEOUT_MILLIS / 2).toNanos();
 
   private final Loop loop;
   private final Term term;
@@ -49,13 +56,13 @@ final class CommitProposer {
     this.verifier = verifier;
     this.revocations = revocations;
     this.rebalances = rebalances;
-    this.lastQuorumNanos = loop.nanoTime() - RaftTimings.RECENT_QUORUM_NANOS;
+    this.lastQuorumNanos = loop.nanoTime() - RECENT_QUORUM_NANOS;
   }
 
   /** Proposes the commit at once if it needs no ReadIndex round, and returns whether it did. */
   boolean tryProposeWithoutReadIndex(Commit request, Callback<Done> done) {
     GroupCommand.CommitCursor command = commandOf(request);
-    if (loop.nanoTime() - lastQuorumNanos < RaftTimings.RECENT_QUORUM_NANOS
+    if (loop.nanoTime() - lastQuorumNanos < RECENT_QUORUM_NANOS
         && groups.find(request.group()) instanceof Result.Ok<Group>(var group)
         && revocations.hasNoStalePermits(group)
         && groups.effectOf(command, term) instanceof Result.Ok<CommitEffect>(var effect)

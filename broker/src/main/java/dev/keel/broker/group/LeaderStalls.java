@@ -1,8 +1,8 @@
 package dev.keel.broker.group;
 
-import dev.keel.broker.limits.RaftTimings;
 import dev.keel.broker.raft.api.Leadership;
 import dev.keel.protocol.result.Result;
+import dev.keel.raft.core.RaftTimings;
 import dev.keel.runtime.Loop;
 
 /**

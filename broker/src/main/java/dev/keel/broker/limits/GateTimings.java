@@ -2,6 +2,7 @@ package dev.keel.broker.limits;
 
 import static dev.keel.protocol.Invariant.check;
 
+import dev.keel.raft.core.RaftTimings;
 import java.time.Duration;
 
 /** How long the gate waits for a coordinator, before the member is told to try again by itself. */

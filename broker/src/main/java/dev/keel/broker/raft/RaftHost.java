@@ -3,20 +3,20 @@ package dev.keel.broker.raft;
 import static dev.keel.protocol.Invariant.check;
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.raft.api.DiskFacts;
 import dev.keel.broker.raft.api.LogEnd;
 import dev.keel.broker.raft.api.RaftTransport;
 import dev.keel.broker.raft.api.RoleListener;
 import dev.keel.broker.raft.api.StateMachine;
-import dev.keel.broker.raft.api.WatermarkStore;
 import dev.keel.broker.raft.context.PauseExcludingClock;
 import dev.keel.broker.raft.context.RaftContext;
 import dev.keel.broker.raft.context.ReplicaSetView;
 import dev.keel.broker.raft.leader.LeaderState;
 import dev.keel.broker.raft.log.RaftLogRecord;
 import dev.keel.broker.raft.log.RaftLogRecovery;
+import dev.keel.broker.raft.log.RaftLogWriter;
 import dev.keel.broker.raft.log.SeededRaftLog;
 import dev.keel.broker.raft.message.RaftEnvelope;
-import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.broker.raft.node.EntryApplier;
 import dev.keel.broker.raft.node.FollowerProgressTracker;
 import dev.keel.broker.raft.node.SurvivorLog;
@@ -28,6 +28,7 @@ import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.ReplicaRecovery;
 import dev.keel.protocol.cluster.ReplicaSet;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.codec.Codec;
@@ -35,6 +36,10 @@ import dev.keel.protocol.codec.MalformedException;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
+import dev.keel.raft.core.Admission;
+import dev.keel.raft.core.RaftRpc;
+import dev.keel.raft.core.RaftTime;
+import dev.keel.raft.core.StoredLog;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.RaftLogStore;
 import java.util.HashMap;
@@ -43,10 +48,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,34 +73,40 @@ public final class RaftHost {
   private final DiskId self;
   private final Map<VnodeId, List<Bytes>> unclaimedLogs;
   private final Map<VnodeId, RaftReplica<?, ?>> replicas = new LinkedHashMap<>();
-  private Runnable onDivergence = () -> check(false, "a leader has every committed entry");
+  private final Consumer<Tenure> onSuperseded;
+  private Runnable onEmptied = () -> {};
+  private boolean isSuperseded;
+  private long reviewAtMillis;
   private int transfersBegun;
 
-  /** {@code isFit} says whether a disk's broker should lead, this one's included. */
+  /**
+   * {@code onSuperseded} is told, once, if a group names a later tenure of this disk than {@code
+   * tenure}, which must not change once a replica has started.
+   */
   public RaftHost(
       Loop control,
       DiskId self,
+      Supplier<Tenure> tenure,
+      Consumer<Tenure> onSuperseded,
       RaftLogStore raftLogs,
-      WatermarkStore watermarks,
       RaftTransport transport,
-      Predicate<DiskId> isFit,
-      Predicate<DiskId> isSlow,
+      DiskFacts disks,
       IntSupplier timeoutDoublings,
       long minBytesBetweenSnapshots) {
     this.context =
         new RaftContext(
             control,
             new PauseExcludingClock(control, timeoutDoublings),
+            tenure,
             raftLogs,
-            watermarks,
             transport,
-            isFit,
-            isSlow,
+            disks,
             minBytesBetweenSnapshots);
     this.self = self;
+    this.onSuperseded = onSuperseded;
     this.unclaimedLogs = new HashMap<>(raftLogs.takeRecovered());
     raftLogs.onRewriteRequested(this::rewriteLog);
-    context.clock().schedule(this, FollowerProgressTracker.TICK_MILLIS, this::tick);
+    control.every(PauseExcludingClock.TICK, this::tick);
   }
 
   /**
@@ -133,23 +143,6 @@ public final class RaftHost {
   }
 
   /**
-   * Stops the replicas of all other groups. A group leaves the map only when a late rollback takes
-   * back the split that made it. Its log stays, since its parent may yet have it reinstated.
-   */
-  public void runOnly(Set<VnodeId> groups) {
-    for (VnodeId group : List.copyOf(replicas.keySet())) {
-      if (!groups.contains(group)) {
-        LOG.warn(
-            "The split that made {} has been taken back, since a disk was restored from an old copy.",
-            group);
-        RaftReplica<?, ?> replica = requireNonNull(replicas.remove(group));
-        unclaimedLogs.put(group, replica.saveLog());
-        replica.stop();
-      }
-    }
-  }
-
-  /**
    * Starts this disk's replica of a group, from its Raft log if it has one of this incarnation. A
    * snapshot is restored before this returns, and later entries are applied once they are known to
    * be committed.
@@ -167,20 +160,12 @@ public final class RaftHost {
     replicas.put(group, new RaftReplica<>(context, log, commands, machine, listener));
   }
 
-  /** Has each replica skip some terms. Call it in the turn in which they were started. */
-  public void skipTerms(ToIntFunction<ReplicaSet> gap) {
-    replicas
-        .values()
-        .forEach(
-            replica -> replica.skipTerms(gap.applyAsInt(replica.replicaSetView().replicaSet())));
-  }
-
   /**
-   * {@code restart} must {@link #start} the replica that has just been stopped because it had
-   * applied entries that its leader lacks. Only a disk's rollback that was caught late does that.
+   * {@code restart} must {@link #start} the replica that has just been stopped and emptied, because
+   * it had applied entries that its group lost with a disk that counts as empty.
    */
-  public void onDivergence(Runnable restart) {
-    onDivergence = restart;
+  public void onEmptied(Runnable restart) {
+    onEmptied = restart;
   }
 
   /** Whether a replica that is yet to be started must first {@link #recover}. */
@@ -203,11 +188,11 @@ public final class RaftHost {
       StateMachine<C, R> scratch,
       C command) {
     check(!hosts(group) && awaitsRecovery(group, replicaSet), "a recovery is carried out once");
+    RaftLogRecovery log = openLog(group, replicaSet);
     replaceUnclaimed(
-        group,
+        log.replicaSetView(),
         SurvivorLog.force(
-            context,
-            openLog(group, replicaSet),
+            log.stored(),
             requireNonNull(replicaSet.recovery()),
             new EntryApplier<>(commands, scratch, context.minBytesBetweenSnapshots()),
             commands.encode(command)));
@@ -223,27 +208,17 @@ public final class RaftHost {
     return Stream.ofNullable(replicas.get(group)).flatMap(RaftReplica::unappliedCommands);
   }
 
-  /**
-   * Whether the log here proves that a leader of a later term was established before any unapplied
-   * command that is {@code excluded}.
-   */
-  public boolean hadLeaderAfter(VnodeId group, Term term, Predicate<Bytes> excluded) {
-    RaftReplica<?, ?> replica = replicas.get(group);
-    return replica != null && replica.hadLeaderAfter(term, excluded);
-  }
-
-  /** The term in which the sender's log ends, if the message is a leader's or a candidate's. */
-  public static Optional<Term> termOfSendersLog(Bytes message) {
+  /** Whether the message is a leader's or a candidate's request. */
+  public static boolean isRequest(Bytes message) {
     return decode(message)
-        .flatMap(
-            envelope ->
-                switch (envelope.message()) {
-                  case RaftRpc.AppendEntries append -> Optional.of(new Term(append.term()));
-                  case RaftRpc.InstallSnapshot offer -> Optional.of(new Term(offer.term()));
-                  case RaftRpc.RequestPreVote request -> Optional.of(new Term(request.lastTerm()));
-                  case RaftRpc.RequestVote request -> Optional.of(new Term(request.lastTerm()));
-                  default -> Optional.empty();
-                });
+        .map(RaftEnvelope::message)
+        .filter(
+            rpc ->
+                rpc instanceof RaftRpc.AppendEntries
+                    || rpc instanceof RaftRpc.InstallSnapshot
+                    || rpc instanceof RaftRpc.RequestPreVote
+                    || rpc instanceof RaftRpc.RequestVote)
+        .isPresent();
   }
 
   /** For each running replica whose group has ever moved. */
@@ -262,22 +237,39 @@ public final class RaftHost {
 
   /**
    * Gives a replica that is yet to be started a Raft log that begins with a snapshot. Every replica
-   * that is seeded must get the same state and terms. The group's first leader has a later term
-   * than {@code term}, and the snapshot has {@code logTerm}.
+   * that is seeded must get the same state, terms and admissions. The group's first leader has a
+   * later term than {@code term}, and the snapshot has {@code logTerm}.
    */
   public void seed(
-      VnodeId group, ReplicaSet replicaSet, Term term, Term logTerm, List<Bytes> state) {
+      VnodeId group,
+      ReplicaSet replicaSet,
+      Term term,
+      Term logTerm,
+      List<Admission> admissions,
+      List<Bytes> state) {
     check(!hosts(group) && !hasLog(group), "only a new replica is seeded");
-    List<Bytes> records =
-        SeededRaftLog.of(
-            context.raftLogs(),
-            group,
-            replicaSet.incarnationOf(self).orElseThrow(),
-            replicaSet,
-            term,
-            logTerm,
-            EntryApplier.firstSnapshot(state));
-    replaceUnclaimed(group, records);
+    replaceUnclaimed(
+        viewOf(group, replicaSet),
+        SeededRaftLog.of(replicaSet, term, logTerm, admissions, EntryApplier.firstSnapshot(state)));
+  }
+
+  /**
+   * The tenures that the log of the replica here names. All have begun, so a group that is seeded
+   * only after this call may admit them from its start: none can have lost a write of that group.
+   */
+  public List<Admission> admissionsOf(VnodeId group) {
+    return requireNonNull(replicas.get(group)).admissions();
+  }
+
+  /**
+   * For each group here that has no leader only because of the restart rule, the silent disks that
+   * it waits for.
+   */
+  public Map<VnodeId, List<DiskId>> awaitedDisks() {
+    Map<VnodeId, List<DiskId>> awaited = new LinkedHashMap<>();
+    replicas.forEach((group, replica) -> awaited.put(group, replica.awaitedDisks()));
+    awaited.values().removeIf(List::isEmpty);
+    return awaited;
   }
 
   /** Another broker that leads the group or is about to, as far as the replica here knows. */
@@ -300,21 +292,6 @@ public final class RaftHost {
         .orElse(Result.failed(Failure.notLeader(null)));
   }
 
-  /**
-   * The voters of a group that is led here. Empty while they are changing, or if the log has a move
-   * that is later than the map of that epoch.
-   */
-  public List<ReplicaIncarnation> votersAsOf(VnodeId group, long mapEpoch) {
-    return leaderStateOf(group).map(leader -> leader.votersAsOf(mapEpoch)).orElse(List.of());
-  }
-
-  /**
-   * Has a group that is led here undo any unfinished move that the map of that epoch should know.
-   */
-  public void cancelMoveUpTo(VnodeId group, long mapEpoch) {
-    leaderStateOf(group).ifPresent(leader -> leader.cancelMoveUpTo(mapEpoch));
-  }
-
   /** The newcomers that have long not answered, if the group is led here. */
   public List<DiskId> newcomersOutOfReach(VnodeId group) {
     return leaderStateOf(group).map(LeaderState::newcomersOutOfReach).orElse(List.of());
@@ -334,22 +311,24 @@ public final class RaftHost {
   public void receive(DiskId from, VnodeId group, Bytes message) {
     RaftReplica<?, ?> replica = replicas.get(group);
     RaftEnvelope envelope = replica == null ? null : decode(message).orElse(null);
-    if (replica == null || envelope == null || !replica.admits(from, envelope)) {
+    if (replica == null || envelope == null) {
       return;
     }
-    List<Bytes> kept = replica.logToRestartFrom(envelope.message());
-    if (kept == null) {
-      replica.receive(from, envelope);
-      return;
+    replica.receive(envelope.open(from, self));
+    if (!isSuperseded && replica.latestTenure().isAfter(context.tenure().get())) {
+      isSuperseded = true;
+      onSuperseded.accept(replica.latestTenure());
     }
-    LOG.warn(
-        "This replica of Raft group {} has applied entries that its leader {} lacks, since a disk was restored from an old copy. It gives them up, and follows the leader.",
-        group,
-        from);
-    replicas.remove(group);
-    replica.stop();
-    replaceUnclaimed(group, kept);
-    onDivergence.run();
+    StoredLog emptied = replica.logToRestartFrom();
+    if (emptied != null) {
+      LOG.warn(
+          "Raft group {} has lost entries with a disk that is gone. The replica here had applied them, and begins again from its leader.",
+          group);
+      replicas.remove(group);
+      replica.stop();
+      replaceUnclaimed(replica.replicaSetView(), emptied);
+      onEmptied.run();
+    }
   }
 
   /**
@@ -376,21 +355,26 @@ public final class RaftHost {
    * emptied.
    */
   private RaftLogRecovery openLog(VnodeId group, ReplicaSet replicaSet) {
-    ReplicaSetView replicaSetView =
-        new ReplicaSetView(
-            group, replicaSet.incarnationOf(self).orElseThrow(), replicaSet, context.isFit());
+    ReplicaSetView replicaSetView = viewOf(group, replicaSet);
     Bytes opening = RaftLogRecord.CODEC.encode(new RaftLogRecord.Opened(replicaSetView.self()));
     List<Bytes> records = unclaimedLogs.get(group);
     if (records == null || records.isEmpty() || !records.getFirst().equals(opening)) {
       records = List.of(opening);
-      replaceUnclaimed(group, records);
+      context.raftLogs().replace(group, records);
+      unclaimedLogs.put(group, records);
     }
     return new RaftLogRecovery(replicaSetView, records, context.raftLogs().chunksOf(group));
   }
 
-  private void replaceUnclaimed(VnodeId group, List<Bytes> records) {
-    context.raftLogs().replace(group, records);
-    unclaimedLogs.put(group, records);
+  private ReplicaSetView viewOf(VnodeId group, ReplicaSet replicaSet) {
+    return new ReplicaSetView(
+        group, replicaSet.incarnationOf(self).orElseThrow(), replicaSet, context.disks());
+  }
+
+  private void replaceUnclaimed(ReplicaSetView replica, StoredLog log) {
+    unclaimedLogs.put(
+        replica.group(),
+        new RaftLogWriter(context.raftLogs(), replica.group(), replica.self()).replace(log));
   }
 
   private Optional<LeaderState<?, ?>> leaderStateOf(VnodeId group) {
@@ -407,11 +391,20 @@ public final class RaftHost {
   }
 
   private void tick() {
-    context.clock().schedule(this, FollowerProgressTracker.TICK_MILLIS, this::tick);
+    context.clock().tick();
+    RaftTime now = context.clock().now();
+    replicas.values().forEach(replica -> replica.tick(now));
+    if (now.millis() >= reviewAtMillis) {
+      reviewAtMillis = now.millis() + FollowerProgressTracker.TICK_MILLIS;
+      reviewFollowers();
+    }
+  }
+
+  private void reviewFollowers() {
     int allowed = Math.min(transfersBegun + 1, MAX_TRANSFERS_AT_ONCE);
     transfersBegun = 0;
     for (RaftReplica<?, ?> replica : replicas.values()) {
-      if (replica.tick(transfersBegun < allowed)) {
+      if (replica.reviewFollowers(transfersBegun < allowed)) {
         transfersBegun++;
       }
     }

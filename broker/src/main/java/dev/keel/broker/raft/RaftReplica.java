@@ -6,38 +6,42 @@ import dev.keel.broker.raft.api.StateMachine;
 import dev.keel.broker.raft.context.RaftContext;
 import dev.keel.broker.raft.context.ReplicaSetView;
 import dev.keel.broker.raft.leader.LeaderState;
-import dev.keel.broker.raft.log.RaftEntryPayload;
 import dev.keel.broker.raft.log.RaftLogRecovery;
-import dev.keel.broker.raft.log.UnflushedWrites;
-import dev.keel.broker.raft.message.RaftEnvelope;
-import dev.keel.broker.raft.message.RaftRpc;
-import dev.keel.broker.raft.node.CommitWitnesses;
-import dev.keel.broker.raft.node.DivergenceCheck;
-import dev.keel.broker.raft.node.ElectionPriority;
-import dev.keel.broker.raft.node.EmptyAppendFilter;
+import dev.keel.broker.raft.log.SeededRaftLog;
 import dev.keel.broker.raft.node.EntryApplier;
-import dev.keel.broker.raft.node.FlushBarrier;
-import dev.keel.broker.raft.node.MicroRaftNode;
-import dev.keel.broker.raft.node.SlowCandidacy;
+import dev.keel.broker.raft.node.RaftDriver;
 import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.LoggedMove;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
+import dev.keel.protocol.cluster.ReplicaSet;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.codec.Codec;
+import dev.keel.protocol.result.Result;
+import dev.keel.raft.core.Admission;
+import dev.keel.raft.core.LogEntry;
+import dev.keel.raft.core.RaftConfiguration;
+import dev.keel.raft.core.RaftEntryPayload;
+import dev.keel.raft.core.RaftEntryPayload.Commands;
+import dev.keel.raft.core.RaftEntryPayload.MoveIntent;
+import dev.keel.raft.core.RaftMessage;
+import dev.keel.raft.core.RaftNode;
+import dev.keel.raft.core.RaftSnapshot;
+import dev.keel.raft.core.RaftTime;
+import dev.keel.raft.core.StoredLog;
 import dev.keel.runtime.Deferred;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This broker's replica of one Raft group. MicroRaft handles each message and timer at once. The
- * results, which are outgoing messages and calls to the listener, are processed once, at the end of
- * the turn.
+ * This broker's replica of one Raft group. Each message and tick is handled at once. The results,
+ * which are outgoing messages and calls to the listener, are processed once, at the end of the
+ * turn.
  */
 final class RaftReplica<C, R> {
   private final RaftContext context;
@@ -45,47 +49,42 @@ final class RaftReplica<C, R> {
   private final Codec<C> codec;
   private final RoleListener<C, R> listener;
   private final Deferred endOfTurn;
-  private final MicroRaftNode node;
-  private final FlushBarrier flushBarrier;
-  private final CommitWitnesses witnesses;
-  private final ElectionPriority electionPriority;
-  private final SlowCandidacy slowCandidacy;
-  private final EmptyAppendFilter emptyAppendFilter;
-  private final DivergenceCheck divergence;
+  private final RaftDriver<R> driver;
+  private final RaftNode node;
   private @Nullable LeaderHint announced;
   private @Nullable LeaderState<C, R> leaderState;
-  private boolean stopped;
 
   RaftReplica(
       RaftContext context,
-      RaftLogRecovery recovery,
+      RaftLogRecovery log,
       Codec<C> codec,
       StateMachine<C, R> machine,
       RoleListener<C, R> listener) {
-    UnflushedWrites unflushed = new UnflushedWrites(context.raftLogs(), context.clock());
     this.context = context;
-    this.replicaSetView = recovery.replicaSetView();
+    this.replicaSetView = log.replicaSetView();
     this.codec = codec;
     this.listener = listener;
     this.endOfTurn = new Deferred(context.loop(), this::onEndOfTurn);
-    this.node =
-        new MicroRaftNode(
+    this.driver =
+        new RaftDriver<>(
             context,
-            recovery,
-            unflushed,
+            log,
             new EntryApplier<>(codec, machine, context.minBytesBetweenSnapshots()),
+            this::onApplied,
             endOfTurn);
-    this.flushBarrier = new FlushBarrier(context, replicaSetView, unflushed, node);
-    this.witnesses = new CommitWitnesses(context, node, flushBarrier);
-    this.electionPriority = new ElectionPriority(replicaSetView, context.clock(), node);
-    this.slowCandidacy = new SlowCandidacy(context.clock(), unflushed, node);
-    this.emptyAppendFilter = new EmptyAppendFilter(context.clock());
-    node.start();
-    this.divergence = new DivergenceCheck(node, recovery);
+    this.node = driver.node();
+    ReplicaSet replicaSet = replicaSetView.replicaSet();
+    // Clients are waiting for a split's child, so it does not wait for a replica that may be down.
+    boolean isNewChild = replicaSet.seeded() && node.lastIndex() == SeededRaftLog.INDEX;
+    if (!isNewChild && !replicaSet.hosts().getFirst().equals(replicaSetView.self())) {
+      node.giveHeadStart();
+    }
+    node.tick(context.clock().now());
+    driver.process();
   }
 
   @Nullable LeaderHint likelyLeader() {
-    return node.likelyLeader();
+    return driver.likelyLeader();
   }
 
   ReplicaSetView replicaSetView() {
@@ -101,34 +100,17 @@ final class RaftReplica<C, R> {
    * What was meant for another incarnation of this disk, or comes from one that is over, is
    * ignored.
    */
-  boolean admits(DiskId sender, RaftEnvelope envelope) {
-    return envelope.toSince() == replicaSetView.self().since()
-        && !replicaSetView
-            .replicaSet()
-            .hasEnded(new ReplicaIncarnation(sender, envelope.fromSince()));
+  void receive(RaftMessage message) {
+    if (message.to().equals(replicaSetView.self())
+        && !replicaSetView.replicaSet().hasEnded(message.from())) {
+      node.step(message);
+      driver.process();
+    }
   }
 
-  /** Null, unless the message shows that this replica has diverged from its leader. */
-  @Nullable List<Bytes> logToRestartFrom(RaftRpc message) {
-    return divergence.logToRestartFrom(message);
-  }
-
-  void skipTerms(int gap) {
-    node.skipTerms(gap);
-  }
-
-  void receive(DiskId sender, RaftEnvelope envelope) {
-    ReplicaIncarnation from = new ReplicaIncarnation(sender, envelope.fromSince());
-    if (divergence.allows(envelope.message())
-        && electionPriority.allowsInbound(from, envelope.message())) {
-      if (leaderState != null) {
-        leaderState.onMessage(from, envelope.message());
-      }
-      switch (envelope.message()) {
-        case RaftRpc.SaveWatermarks request -> witnesses.onRequest(from, request);
-        case RaftRpc.WatermarksSaved saved -> witnesses.onSaved(from, saved);
-        default -> flushBarrier.deliver(from, envelope.message());
-      }
+  void tick(RaftTime now) {
+    if (node.tick(now)) {
+      driver.process();
     }
   }
 
@@ -136,7 +118,11 @@ final class RaftReplica<C, R> {
     if (leaderState != null) {
       leaderState.suspect(peer);
     }
-    node.suspect(peer);
+    ReplicaIncarnation leader = node.leader();
+    if (leader != null && leader.disk().equals(peer)) {
+      node.suspect(leader);
+      driver.process();
+    }
   }
 
   void reachable(DiskId peer) {
@@ -145,58 +131,66 @@ final class RaftReplica<C, R> {
         .filter(member -> !member.equals(replicaSetView.self()))
         .ifPresent(
             member -> {
-              electionPriority.reachable(member);
               node.reachable(member);
+              driver.process();
             });
   }
 
   void stop() {
-    stopped = true;
-    witnesses.stop();
-    node.stop();
+    driver.stop();
     resign();
     listener.leaderIs(null);
   }
 
   List<Bytes> saveLog() {
-    return node.saveLog();
-  }
-
-  Stream<Bytes> unappliedCommands() {
-    return node.unappliedOperations()
-        .flatMap(
-            operation ->
-                operation instanceof RaftEntryPayload.Commands commands
-                    ? commands.encoded().stream()
-                    : Stream.empty());
-  }
-
-  /** Only an established leader proposes commands. A term's first entry alone proves nothing. */
-  boolean hadLeaderAfter(Term term, Predicate<Bytes> excluded) {
-    return logEnd().lastTerm().isAfter(term)
-        && (node.lastAppliedTerm().isAfter(term)
-            || node.unappliedOperations()
-                .filter(RaftEntryPayload.Commands.class::isInstance)
-                .map(RaftEntryPayload.Commands.class::cast)
-                .takeWhile(commands -> commands.encoded().stream().noneMatch(excluded))
-                .anyMatch(commands -> commands.term().isAfter(term)));
-  }
-
-  Optional<LoggedMove> latestMove() {
-    return node.latestMove();
-  }
-
-  LogEnd logEnd() {
-    return node.logEnd();
+    return driver.saveLog();
   }
 
   void rewriteLog() {
-    node.rewriteLog();
+    driver.rewriteLog();
+  }
+
+  /** Null, unless this replica has applied entries that its group has lost. */
+  @Nullable StoredLog logToRestartFrom() {
+    return node.isObsolete()
+        ? new StoredLog(
+            node.stored().state(), RaftSnapshot.empty(RaftConfiguration.UNKNOWN), List.of())
+        : null;
+  }
+
+  Tenure latestTenure() {
+    return node.latestTenure();
+  }
+
+  List<Admission> admissions() {
+    return node.configuration().admissions();
+  }
+
+  List<DiskId> awaitedDisks() {
+    return node.awaitedVoters().stream().map(ReplicaIncarnation::disk).toList();
+  }
+
+  Stream<Bytes> unappliedCommands() {
+    return uncommitted(Commands.class).flatMap(commands -> commands.encoded().stream());
+  }
+
+  /** The latest move in the log, committed or not. */
+  Optional<LoggedMove> latestMove() {
+    return Stream.concat(
+            Stream.ofNullable(driver.committedMove()),
+            uncommitted(MoveIntent.class).map(MoveIntent::move))
+        .reduce((earlier, later) -> later.supersedes(earlier) ? later : earlier)
+        .map(
+            move ->
+                new LoggedMove(replicaSetView.group(), move, node.configuration().all().toList()));
+  }
+
+  LogEnd logEnd() {
+    return new LogEnd(new Term(node.term()), new Term(node.lastTerm()), node.lastIndex());
   }
 
   /** Says whether this replica has now begun a non-urgent leadership transfer. */
-  boolean tick(boolean mayBegin) {
-    witnesses.tick();
+  boolean reviewFollowers(boolean mayBegin) {
     if (leaderState == null || !leaderState.isCurrent() || !leaderState.tick(mayBegin)) {
       return false;
     }
@@ -204,21 +198,35 @@ final class RaftReplica<C, R> {
     return true;
   }
 
+  private <P extends RaftEntryPayload> Stream<P> uncommitted(Class<P> kind) {
+    return node.uncommittedEntries().stream()
+        .map(LogEntry::payload)
+        .filter(kind::isInstance)
+        .map(kind::cast);
+  }
+
+  private void onApplied(LogEntry entry, List<Result<R>> results) {
+    if (leaderState != null) {
+      leaderState.onApplied(entry, results);
+    }
+  }
+
   private void onEndOfTurn() {
-    if (stopped) {
+    if (driver.isStopped()) {
       return;
     }
     answerOrResign();
     announceLeader();
     if (leaderState == null && node.isEstablished()) {
-      leaderState = new LeaderState<>(context, replicaSetView, node, codec, endOfTurn);
+      leaderState = new LeaderState<>(context, replicaSetView, driver, codec, endOfTurn);
       listener.lead(leaderState);
     }
     if (leaderState != null) {
       leaderState.advance();
     }
-    node.drainOutbox(this::send);
-    witnesses.advance();
+    if (!driver.isStopped()) {
+      driver.send();
+    }
   }
 
   private void answerOrResign() {
@@ -241,22 +249,10 @@ final class RaftReplica<C, R> {
   }
 
   private void announceLeader() {
-    LeaderHint leader = node.leader();
+    LeaderHint leader = driver.leader();
     if (!Objects.equals(leader, announced)) {
       announced = leader;
-      if (leader != null) {
-        electionPriority.leaderFound();
-      }
       listener.leaderIs(leader);
-    }
-  }
-
-  private void send(ReplicaIncarnation to, RaftRpc message) {
-    if (divergence.allows(message)
-        && electionPriority.allowsOutbound(message)
-        && slowCandidacy.allowsOutbound(message)
-        && emptyAppendFilter.allowsOutbound(to, message)) {
-      flushBarrier.send(to, message);
     }
   }
 }

@@ -9,7 +9,6 @@ import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.Request;
@@ -35,7 +34,6 @@ final class ClusterController {
   private final LostBrokerDetector lostBrokers;
   private final VnodeLeaderPoller poller;
   private final VnodeSplitPlanner splits;
-  private final VoterRepair voters = new VoterRepair();
   private final List<Timer> timers;
   private boolean proposing;
 
@@ -60,29 +58,6 @@ final class ClusterController {
     splits.request(request, view(), done);
   }
 
-  void reinstate(Request.ReinstateVnode request, Callback<Done> done) {
-    ClusterMap map = view().map();
-    Vnode child = request.child();
-    if (map.ring().find(child.id()).isPresent()
-        || !map.ring().at(child.start()).id().equals(request.parent())) {
-      done.ok(Done.DONE);
-      return;
-    }
-    membership.replaceMap(
-        map.withRing(map.ring().with(child)).inNextEpoch(),
-        done.delegateFailure(
-            next -> {
-              LOG.warn(
-                  "{} is on the ring again. A restored disk had taken its split out of the map.",
-                  child.id());
-              done.ok(Done.DONE);
-            }));
-  }
-
-  void noteVoters(Request.ReportVoters report) {
-    voters.note(report);
-  }
-
   private void runRound() {
     ClusterView view = view();
     lostBrokers.endRound(view);
@@ -95,8 +70,7 @@ final class ClusterController {
     ClusterMap updated = splits.applyTo(poller.applyTo(map.withLost(lostBrokers.lost(view))), view);
     ClusterMap next =
         VnodeSplitPlanner.withoutMovesOfSplitting(
-            ReplicaPlanner.plan(voters.applyTo(updated, view), view, poller::isOutOfReach),
-            updated);
+            ReplicaPlanner.plan(updated, view, poller::isOutOfReach), updated);
     if (!next.equals(map)) {
       proposing = true;
       membership.replaceMap(

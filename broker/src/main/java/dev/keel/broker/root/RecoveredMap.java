@@ -14,7 +14,6 @@ import dev.keel.protocol.cluster.ReplicaRecovery;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.RootRecoveryPlan;
 import dev.keel.protocol.cluster.Term;
-import dev.keel.protocol.cluster.TermBlocks;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cluster.ZoneRule;
 import dev.keel.protocol.result.Result;
@@ -132,7 +131,7 @@ record RecoveredMap(ClusterMap map, RootRecoveryPlan plan) {
             .max(Comparator.comparingLong(Term::value))
             .orElseThrow();
     for (Era unseen = Era.of(latest.epoch()).next(); era.isAfter(unseen); unseen = unseen.next()) {
-      highest = TermBlocks.nextAfter(highest);
+      highest = highest.afterRecovery();
     }
     return highest;
   }

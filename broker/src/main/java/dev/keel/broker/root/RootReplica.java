@@ -87,23 +87,6 @@ public final class RootReplica implements RoleListener<RootCommand, ClusterMap> 
     }
   }
 
-  public void reinstate(Request.ReinstateVnode request, Callback<Done> done) {
-    if (controller == null) {
-      done.fail(Failure.notLeader(raft.likelyLeaderOf(VnodeId.ROOT)));
-    } else {
-      controller.reinstate(request, done);
-    }
-  }
-
-  public void noteVoters(Request.ReportVoters report, Callback<Done> done) {
-    if (controller == null) {
-      done.fail(Failure.notLeader(raft.likelyLeaderOf(VnodeId.ROOT)));
-    } else {
-      controller.noteVoters(report);
-      done.ok(Done.DONE);
-    }
-  }
-
   public void recoverVnode(Request.RecoverVnode request, Callback<VnodeRecoveryPlan> done) {
     if (controller == null) {
       done.fail(Failure.notLeader(raft.likelyLeaderOf(VnodeId.ROOT)));

@@ -13,7 +13,6 @@ import dev.keel.protocol.cluster.ReplicaRecovery;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Term;
-import dev.keel.protocol.cluster.TermBlocks;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cluster.VnodeRecoveryPlan;
@@ -215,7 +214,7 @@ final class VnodeRecoveryPlanner {
     // The count keeps terms rising even if nobody remembers those after an ancestor's recovery.
     long highestTerm =
         Math.max(
-            TermBlocks.after(vnode.fence().count()).value(),
+            Term.afterRecoveries(vnode.fence().count()).value(),
             lastLeaderOf(vnode.id()).map(hint -> hint.term().value()).orElse(0L));
     ReplicaSet replicaSet =
         vnode

@@ -5,6 +5,8 @@ import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.raft.core.Admission;
+import java.util.List;
 
 /** One command in a vnode's Raft log. An {@code arcVersion} says which arc its proposer served. */
 public sealed interface VnodeCommand {
@@ -14,9 +16,13 @@ public sealed interface VnodeCommand {
   @Tag(2)
   record ForGroups(GroupCommand command, int arcVersion) implements VnodeCommand {}
 
-  /** Narrows the arc, and hands the rest over to a child that is in this committed map. */
+  /**
+   * Narrows the arc, and hands the rest over to a child that is in this committed map.
+   *
+   * @param admissions the tenures that count in the child from its start
+   */
   @Tag(3)
-  record Split(ClusterMap map, VnodeId child) implements VnodeCommand {}
+  record Split(ClusterMap map, VnodeId child, List<Admission> admissions) implements VnodeCommand {}
 
   /** Drops the state that was handed over to a child, whose split is complete. */
   @Tag(4)
@@ -32,4 +38,11 @@ public sealed interface VnodeCommand {
   /** Every topic has been rebuilt from its copies, so the vnode may serve again. */
   @Tag(44)
   record EndRecovery() implements VnodeCommand {}
+
+  /**
+   * The first command after the terms have jumped, and so entries may have been lost. It skips
+   * every counter beyond those that they can have used, and drops all members.
+   */
+  @Tag(45)
+  record SkipCounters() implements VnodeCommand {}
 }

@@ -80,13 +80,11 @@ public final class VnodeHost {
             context.loop(), context.events(), () -> context.view().get().inMinority());
     this.sampler = new LedVnodeSampler(context, led, metrics);
     this.takingHandovers = new Deferred(context.loop(), this::takeHandovers);
-    VoterAudit audit = new VoterAudit(context, raft);
-    context.loop().every(VoterAudit.PERIOD, () -> audit.run(led.keySet()));
   }
 
   /** Runs exactly the replicas that the cluster map assigns to this disk. */
   public void host(ClusterMap map) {
-    raft.runOnly(map.replicaSets().keySet());
+
     awaitingHandover.clear();
     map.ring().vnodes().stream()
         .filter(this::mayBeHandedOver)
@@ -127,7 +125,12 @@ public final class VnodeHost {
         ReplicaSet replicaSet =
             context.router().ring().find(handover.child()).orElseThrow().replicaSet();
         raft.seed(
-            handover.child(), replicaSet, handover.term(), handover.logTerm(), handover.snapshot());
+            handover.child(),
+            replicaSet,
+            handover.term(),
+            handover.logTerm(),
+            handover.admissions(),
+            handover.snapshot());
         start(handover.child(), replicaSet);
       }
     }
@@ -143,30 +146,12 @@ public final class VnodeHost {
     }
     if (awaitingHandover.contains(group)) {
       Vnode child = context.router().ring().find(group).orElseThrow();
-      if (child.parent() == null
-          && RaftHost.termOfSendersLog(message).filter(term -> !isStale(child, term)).isPresent()) {
+      if (child.parent() == null && RaftHost.isRequest(message)) {
         awaitingHandover.remove(group);
         start(group, child.replicaSet());
       }
     }
     raft.receive(from, group, message);
-  }
-
-  /**
-   * A child's terms follow all those in which its ancestors had its arc. If they do not, a late
-   * rollback has taken back the split, and the ancestor is about to hand over a later state.
-   */
-  private boolean isStale(Vnode child, Term ofChild) {
-    return context.router().ring().possibleAncestorsOf(child).stream()
-        .flatMap(ancestor -> Stream.ofNullable(replicas.get(ancestor.id())))
-        .anyMatch(
-            ancestor ->
-                ancestor.state.lastHash() >= child.start()
-                    && raft.hadLeaderAfter(ancestor.vnode, ofChild, VnodeHost::isSplit));
-  }
-
-  private static boolean isSplit(Bytes command) {
-    return Codec.of(VnodeCommand.class).decode(command) instanceof VnodeCommand.Split;
   }
 
   /**
@@ -395,6 +380,10 @@ public final class VnodeHost {
                 });
         return;
       }
+      if (state.mustSkipCountersIn(leadership.term())) {
+        skipCounters(leadership);
+        return;
+      }
       VnodeLeader leader = serve(leadership);
       if (predecessor != null && context.replicas().isDown(predecessor)) {
         leader.takeOverFrom(predecessor);
@@ -407,12 +396,25 @@ public final class VnodeHost {
               vnode,
               leadership,
               state,
+              () -> raft.admissionsOf(vnode),
               this::stopServing,
               () -> {
                 serve(leadership).coordinator().afterHandover();
                 leaders.wake(vnode);
               });
       advanceSplit();
+    }
+
+    /** A term's first command fails only with the term, and then the next leader does this. */
+    private void skipCounters(Leadership<VnodeCommand, Done> leadership) {
+      leadership.propose(
+          new VnodeCommand.SkipCounters(),
+          Callback.of(
+              skipped -> {
+                lead(leadership);
+                leaders.wake(vnode);
+              },
+              deposed -> {}));
     }
 
     void advanceSplit() {

@@ -6,11 +6,12 @@ import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
-import dev.keel.protocol.wire.Request;
+import dev.keel.raft.core.Admission;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Carries out the splits that the cluster map orders for a vnode, for one term of its leader.
@@ -27,6 +28,7 @@ final class VnodeSplitter {
   private final VnodeId vnode;
   private final Leadership<VnodeCommand, Done> leadership;
   private final VnodeState state;
+  private final Supplier<List<Admission>> admissions;
   private final Runnable stopServing;
   private final Runnable serveAgain;
   private boolean busy;
@@ -37,12 +39,14 @@ final class VnodeSplitter {
       VnodeId vnode,
       Leadership<VnodeCommand, Done> leadership,
       VnodeState state,
+      Supplier<List<Admission>> admissions,
       Runnable stopServing,
       Runnable serveAgain) {
     this.context = context;
     this.vnode = vnode;
     this.leadership = leadership;
     this.state = state;
+    this.admissions = admissions;
     this.stopServing = stopServing;
     this.serveAgain = serveAgain;
   }
@@ -54,8 +58,8 @@ final class VnodeSplitter {
     }
     ClusterMap map = context.view().get().map();
     SplitHandover handover = state.handover();
-    Vnode successor = state.successor();
-    // Even a child whose split is complete: a late rollback may have taken back only this side.
+
+    // Even a child whose split is complete: its entry may have gone with a disk that was given up.
     Optional<Vnode> ordered =
         map.ring()
             .find(vnode)
@@ -63,47 +67,22 @@ final class VnodeSplitter {
             .filter(next -> next.replicaSet().seeded() && next.start() <= state.lastHash());
     if (ordered.isPresent()) {
       stopServing.run();
-      propose(new VnodeCommand.Split(map, ordered.get().id()), serveAgain);
-    } else if (handover != null && isComplete(handover, map)) {
+      // A child that has already served may have made writes that these tenures lack.
+      List<Admission> inherited = ordered.get().parent() == null ? List.of() : admissions.get();
+      propose(new VnodeCommand.Split(map, ordered.get().id(), inherited), serveAgain);
+    } else if (handover != null && handover.isCompleteIn(map)) {
       dropOnceTaken(handover);
-    } else if (successor != null && map.ring().at(successor.start()).id().equals(vnode)) {
-      reinstate(successor);
     }
   }
 
   /** A split that is made a second time is complete in the map before anyone has its handover. */
   private void dropOnceTaken(SplitHandover handover) {
     LeaderHint leader = context.router().lastKnown(handover.child());
-    if (!isComplete(handover, handover.map())
-        || (leader != null && leader.term().isAfter(handover.term()))) {
+    if (!handover.isRepeated() || (leader != null && leader.term().isAfter(handover.term()))) {
       propose(new VnodeCommand.DropHandover(handover.child()), () -> {});
     } else {
       lookAgainLater();
     }
-  }
-
-  /**
-   * Nobody serves the successor's arc while the map lacks it. That map may only be out of date,
-   * which the root knows; or this leader may, which the ReadIndex round rules out.
-   */
-  private void reinstate(Vnode successor) {
-    SplitHandover handover = state.handover();
-    Vnode child =
-        handover != null && handover.child().equals(successor.id())
-            ? handover.map().ring().find(successor.id()).orElseThrow()
-            : successor;
-    Callback<Done> thenLookAgain = result -> lookAgainLater();
-    busy = true;
-    leadership.readIndex(
-        thenLookAgain.delegateFailure(
-            term ->
-                context
-                    .router()
-                    .call(
-                        VnodeId.ROOT,
-                        new Request.ReinstateVnode(vnode, child),
-                        POLL_PERIOD,
-                        thenLookAgain)));
   }
 
   private void lookAgainLater() {
@@ -120,10 +99,6 @@ final class VnodeSplitter {
 
   void resign() {
     resigned = true;
-  }
-
-  private static boolean isComplete(SplitHandover handover, ClusterMap map) {
-    return map.ring().find(handover.child()).filter(child -> child.parent() == null).isPresent();
   }
 
   private void propose(VnodeCommand command, Runnable applied) {

@@ -10,6 +10,7 @@ import dev.keel.common.Bytes;
 import dev.keel.common.Done;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.RecoveryFence;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.Vnode;
@@ -17,6 +18,7 @@ import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
+import dev.keel.raft.core.Admission;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VnodeState implements StateMachine<VnodeCommand, Done> {
   private static final int CHUNK_BYTES = 512 << 10;
+
+  /** More than a counter rises between two skips, which must all fit between two recoveries. */
+  private static final long COUNTER_SKIP = RecoveryFence.COUNTER_SPAN / 128;
 
   /** One item of a snapshot. */
   sealed interface Item {
@@ -46,8 +51,9 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
         int version,
         @Nullable SplitHandover handover,
         int handoverChunks,
-        @Nullable Vnode successor,
-        Term lastTerm)
+        @Nullable Vnode unused,
+        Term lastTerm,
+        long termOfLastSkip)
         implements Item {}
 
     /** Stands for the next of the pages of sealed segments, which are chunks of their own. */
@@ -76,11 +82,11 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
   /** Where the latest split has ended the arc. Before any split, every ring agrees on the arc. */
   private long lastHash = Long.MAX_VALUE;
 
-  /** The vnode to which a split gave the hashes just beyond the arc, as it was then. */
-  private @Nullable Vnode successor;
-
   /** The term of the latest command, but for those of a recovery that is under way. */
   private Term lastTerm = Term.NONE;
+
+  /** The term in which the counters were last skipped, by a recovery or after a jump. */
+  private Term termOfLastSkip = Term.NONE;
 
   private int arcVersion;
   private boolean recovering;
@@ -97,12 +103,12 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
     return lastHash;
   }
 
-  @Nullable Vnode successor() {
-    return successor;
-  }
-
   Term lastTerm() {
     return lastTerm;
+  }
+
+  boolean mustSkipCountersIn(Term term) {
+    return term.hasJumpedSince(termOfLastSkip);
   }
 
   boolean isRecovering() {
@@ -127,7 +133,7 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
 
   @Override
   public Result<Done> apply(VnodeCommand command, Term term) {
-    Term before = lastTerm;
+
     if (!recovering && !(command instanceof VnodeCommand.BeginRecovery)) {
       lastTerm = term;
     }
@@ -137,9 +143,10 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
           version == arcVersion ? topics.apply(change) : OLD_ARC;
       case VnodeCommand.ForGroups(var change, int version) ->
           version == arcVersion ? groups.apply(change, term) : OLD_ARC;
-      case VnodeCommand.Split(var map, var child) ->
-          split(map, map.ring().find(child).orElseThrow(), term, before);
-      case VnodeCommand.BeginRecovery(long floor, long end) -> beginRecovery(floor, end);
+      case VnodeCommand.Split(var map, var child, var admissions) ->
+          split(map, map.ring().find(child).orElseThrow(), admissions, term);
+      case VnodeCommand.SkipCounters skip -> skipCounters(term);
+      case VnodeCommand.BeginRecovery(long floor, long end) -> beginRecovery(floor, end, term);
       case VnodeCommand.EndRecovery end -> {
         recovering = false;
         yield APPLIED;
@@ -156,33 +163,42 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
    * finds a moved topic or group missing. The root orders a split only once the one before is
    * complete, so an earlier handover is no longer needed.
    */
-  private Result<Done> split(ClusterMap map, Vnode child, Term term, Term before) {
+  private Result<Done> split(ClusterMap map, Vnode child, List<Admission> admissions, Term term) {
     if (child.start() <= lastHash) {
       Predicate<String> moves = name -> Ring.hashOf(name) >= child.start();
       VnodeState upper = new VnodeState(settings, () -> {});
       upper.topics = topics.select(topic -> moves.test(topic.value()), false);
       upper.groups = groups.select(group -> moves.test(group.value()));
       upper.lastHash = lastHash;
-      upper.successor = successor;
+
       upper.lastTerm = lastTerm;
-      successor = child.completed();
+      upper.termOfLastSkip = termOfLastSkip;
+
       topics = topics.select(topic -> !moves.test(topic.value()), true);
       groups = groups.select(group -> !moves.test(group.value()));
       setArc(
           child.start() - 1,
           arcVersion + 1,
-          new SplitHandover(
-              child.id(), map, term, upper.snapshot(), child.parent() == null ? before : null));
+          new SplitHandover(child.id(), map, term, upper.snapshot(), null, admissions));
     }
     return APPLIED;
   }
 
-  private Result<Done> beginRecovery(long floor, long end) {
+  private Result<Done> skipCounters(Term term) {
+    long floor = topics.counterFloor() + COUNTER_SKIP;
+    topics.skipCountersTo(floor);
+    groups = groups.restart(group -> true, new Generation(floor));
+    termOfLastSkip = term;
+    return APPLIED;
+  }
+
+  private Result<Done> beginRecovery(long floor, long end, Term term) {
+    termOfLastSkip = term;
     topics = topics.select(topic -> Ring.hashOf(topic.value()) <= end, true);
     topics.skipCountersTo(floor);
     groups = groups.restart(group -> Ring.hashOf(group.value()) <= end, new Generation(floor));
     setArc(end, arcVersion + 1, null);
-    successor = null;
+
     recovering = true;
     return APPLIED;
   }
@@ -205,8 +221,9 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
             arcVersion,
             handover == null ? null : handover.withSnapshot(List.of()),
             pages.size(),
-            successor,
-            lastTerm));
+            null,
+            lastTerm,
+            termOfLastSkip.value()));
     if (recovering) {
       items.add(new Item.Recovering());
     }
@@ -252,10 +269,12 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
                 int version,
                 SplitHandover pending,
                 int chunks,
-                Vnode next,
-                Term term) -> {
+                Vnode unused,
+                Term term,
+                long skippedIn) -> {
           lastTerm = term;
-          successor = next;
+          termOfLastSkip = new Term(skippedIn);
+
           setArc(
               end,
               version,

@@ -1,6 +1,7 @@
 package dev.keel.broker.limits;
 
 import dev.keel.protocol.wire.RequestTimeouts;
+import dev.keel.raft.core.RaftTimings;
 import dev.keel.storage.space.DiskFullRetries;
 import java.lang.invoke.MethodHandles;
 import org.junit.jupiter.params.ParameterizedTest;

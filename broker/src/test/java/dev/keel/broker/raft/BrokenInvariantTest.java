@@ -9,9 +9,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * MicroRaft catches what its store throws. That once ended one replica, and left the process up.
- */
+/** What a Raft log store throws ends the process, and not just one replica. */
 class BrokenInvariantTest {
   private static final VnodeId GROUP = new VnodeId(0);
 

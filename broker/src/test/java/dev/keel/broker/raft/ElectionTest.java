@@ -5,11 +5,11 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.common.Outcome;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.raft.core.RaftRpc;
 import dev.keel.simulator.World;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,12 +2,13 @@ package dev.keel.broker.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.raft.api.DiskFacts;
 import dev.keel.broker.raft.api.RaftTransport;
 import dev.keel.broker.raft.message.RaftEnvelope;
-import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.raft.core.RaftRpc;
 import dev.keel.simulator.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** Carries Raft messages as badly as {@link RaftTransport} allows, or as a story wants. */
-final class FaultyRaftTransport {
+final class FaultyRaftTransport implements DiskFacts {
   record Packet(DiskId from, DiskId to, VnodeId group, Bytes bytes) {
     RaftRpc message() {
       return RaftEnvelope.CODEC.decode(bytes).message();
@@ -31,6 +32,7 @@ final class FaultyRaftTransport {
   private final List<Packet> held = new ArrayList<>();
   private final Set<DiskId> unfit = new HashSet<>();
   private final Set<DiskId> slow = new HashSet<>();
+  private final Set<DiskId> givenUp = new HashSet<>();
   private Predicate<Packet> holding = packet -> false;
   private Duration latency = Duration.ofMillis(1);
   private int troublePercent;
@@ -46,11 +48,22 @@ final class FaultyRaftTransport {
     slow.add(node.disk());
   }
 
-  boolean isSlow(DiskId disk) {
+  void giveUp(RaftMachine node) {
+    givenUp.add(node.disk());
+  }
+
+  @Override
+  public boolean countsAsEmpty(DiskId disk) {
+    return givenUp.contains(disk);
+  }
+
+  @Override
+  public boolean isSlow(DiskId disk) {
     return slow.contains(disk);
   }
 
-  boolean isFit(DiskId disk) {
+  @Override
+  public boolean isFit(DiskId disk) {
     return !unfit.contains(disk);
   }
 

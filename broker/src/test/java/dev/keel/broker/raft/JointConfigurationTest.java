@@ -5,9 +5,9 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.broker.raft.log.RaftEntryPayload.MembershipChange;
-import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.raft.core.RaftEntryPayload.MembershipChange;
+import dev.keel.raft.core.RaftRpc;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

@@ -4,8 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.raft.core.RaftRpc;
 import dev.keel.simulator.World;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -3,9 +3,9 @@ package dev.keel.broker.raft;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.limits.MetadataSettings;
-import dev.keel.common.Done;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaSet;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.runtime.Host;
@@ -32,6 +32,8 @@ final class RaftMachine {
   private final StorageSettings settings;
   private final Map<VnodeId, ReplicaSet> savedMap = new HashMap<>();
   private @Nullable Running process;
+  private Tenure tenure = Tenure.FIRST;
+  private @Nullable Tenure supersededBy;
 
   RaftMachine(
       Machine machine, DiskId disk, FaultyRaftTransport transport, StorageSettings settings) {
@@ -51,11 +53,11 @@ final class RaftMachine {
         new RaftHost(
             loop,
             disk,
+            () -> tenure,
+            named -> supersededBy = named,
             raftLogs,
-            done -> loop.execute(() -> done.ok(Done.DONE)),
             (to, group, bytes) -> transport.send(disk, to, group, bytes),
-            transport::isFit,
-            transport::isSlow,
+            transport,
             () -> 0,
             MetadataSettings.DEFAULT.minBytesBetweenSnapshots());
     process = new Running(loop, raftLogs, raft, new HashMap<>());

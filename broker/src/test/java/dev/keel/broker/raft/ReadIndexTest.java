@@ -4,10 +4,10 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.raft.core.RaftRpc;
 import dev.keel.simulator.World;
 import java.util.List;
 import java.util.stream.Stream;

@@ -5,12 +5,14 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.broker.raft.log.RaftEntryPayload;
 import dev.keel.broker.raft.message.RaftEnvelope;
-import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.protocol.cluster.ReplicaMove;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.raft.core.RaftEntryPayload;
+import dev.keel.raft.core.RaftRpc;
+import dev.keel.raft.core.Standing;
 import dev.keel.simulator.World;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -106,7 +108,7 @@ class ReconfigurationTest {
                     .anyMatch(
                         entry ->
                             entry.payload() instanceof RaftEntryPayload.MembershipChange change
-                                && change.subject().disk().equals(third.disk())));
+                                && change.after().on(third.disk()).isEmpty()));
     ReplicaMove move = order(spare, third);
     world.runUntil(() -> !cluster.transport.takeHeld().isEmpty());
 
@@ -176,7 +178,12 @@ class ReconfigurationTest {
                 third.disk(),
                 GROUP,
                 RaftEnvelope.CODEC.encode(
-                    new RaftEnvelope(0, 0, new RaftRpc.RequestVote(99, 99, 99, false)))));
+                    new RaftEnvelope(
+                        0,
+                        0,
+                        new RaftRpc.RequestVote(99, 99, 99, false),
+                        new Standing(Tenure.FIRST, true),
+                        Tenure.FIRST))));
     world.runFor(ofSeconds(5));
     cluster.inform(third);
     world.runFor(ofMillis(100));

@@ -6,14 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keel.broker.raft.message.RaftEnvelope;
-import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.Outcome;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaSet;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.raft.core.RaftRpc;
+import dev.keel.raft.core.Standing;
 import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
@@ -142,7 +144,12 @@ class ReplicationTest {
   void strayMessagesAreIgnored() {
     Bytes deposing =
         RaftEnvelope.CODEC.encode(
-            new RaftEnvelope(0, 0, new RaftRpc.RequestVote(99, 99, 99, false)));
+            new RaftEnvelope(
+                0,
+                0,
+                new RaftRpc.RequestVote(99, 99, 99, false),
+                new Standing(Tenure.FIRST, true),
+                Tenure.FIRST));
     leader.tell(raft -> raft.receive(follower.disk(), GROUP, Bytes.utf8("not a message")));
     leader.tell(raft -> raft.receive(follower.disk(), new VnodeId(7), deposing));
     leader.tell(raft -> raft.receive(new DiskId(7), GROUP, deposing));

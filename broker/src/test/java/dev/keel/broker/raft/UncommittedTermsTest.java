@@ -5,8 +5,8 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.raft.core.RaftRpc;
 import org.junit.jupiter.api.Test;
 
 /** One replica of three is gone, and the other two can elect a leader. */

@@ -33,7 +33,7 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
       return ExecutionStatus.INVOKE_NEXT_IF_ANY;
     }
     context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
-    context.getLogger("io.microraft").setLevel(Level.ERROR);
+
     writeTo(context, console(context, Format.TEXT));
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }

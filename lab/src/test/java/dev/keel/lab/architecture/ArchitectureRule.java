@@ -26,13 +26,13 @@ enum ArchitectureRule {
   THE_CLIENT_API_NAMES_NO_INTERNAL_TYPE(
       classes().that(describe("are API", ApiSignatures::isApi)).should(new ApiSignatures())),
 
-  ONLY_THE_RAFT_PACKAGE_KNOWS_MICRORAFT(
+  ONLY_THE_RAFT_PACKAGES_RUN_A_NODE(
       noClasses()
           .that()
-          .resideOutsideOfPackage("dev.keel.broker.raft..")
+          .resideOutsideOfPackages("dev.keel.broker.raft..", "dev.keel.raft..")
           .should()
           .dependOnClassesThat()
-          .resideInAPackage("io.microraft..")),
+          .haveFullyQualifiedName("dev.keel.raft.core.RaftNode")),
 
   ONLY_THE_EDGES_CHOOSE_THE_REAL_RUNTIME(
       noClasses()
@@ -107,6 +107,7 @@ enum ArchitectureRule {
             "dev.keel.protocol..",
             "dev.keel.runtime..",
             "dev.keel.storage..",
+            "dev.keel.raft..",
             "dev.keel.broker..",
             "dev.keel.client..")
         .and(DescribedPredicate.not(edge()));

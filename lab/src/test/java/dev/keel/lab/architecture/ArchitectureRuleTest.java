@@ -31,7 +31,7 @@ class ArchitectureRuleTest {
     "broker.A, dev.keel.simulator.B, MODULES_USE_ONLY_THOSE_BELOW",
     "lab.checker.A, dev.keel.lab.cluster.B, LAB_PARTS_USE_ONLY_THOSE_BELOW",
     "lab.cluster.A, dev.keel.lab.benchmark.kafka.B, LAB_PARTS_USE_ONLY_THOSE_BELOW",
-    "broker.vnode.A, io.microraft.B, ONLY_THE_RAFT_PACKAGE_KNOWS_MICRORAFT",
+    "broker.vnode.A, dev.keel.raft.core.RaftNode, ONLY_THE_RAFT_PACKAGES_RUN_A_NODE",
     "client.A, dev.keel.runtime.real.B, ONLY_THE_EDGES_CHOOSE_THE_REAL_RUNTIME",
     "client.A, dev.keel.protocol.A, SHIPPED_CLASS_NAMES_ARE_UNIQUE",
     "client.TopicManager, dev.keel.protocol.B, NAMES_SAY_WHAT_A_CLASS_IS"
@@ -111,9 +111,10 @@ class ArchitectureRuleTest {
 
   @Test
   void whatIsAllowedPasses() throws IOException {
-    declare("io.microraft.B", "");
+    declare("dev.keel.raft.core.RaftNode", "");
     declare("dev.keel.runtime.real.C", "new Thread(); System.nanoTime();");
-    declare("dev.keel.broker.raft.A", "new io.microraft.B(); new java.util.Random(7);");
+    declare(
+        "dev.keel.broker.raft.A", "new dev.keel.raft.core.RaftNode(); new java.util.Random(7);");
     declare("dev.keel.client.internal.InternalClient", "new dev.keel.runtime.real.C();");
 
     assertThat(brokenRules()).isEmpty();

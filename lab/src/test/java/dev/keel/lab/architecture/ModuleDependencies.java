@@ -11,17 +11,20 @@ import java.util.Set;
 final class ModuleDependencies extends ArchCondition<JavaClass> {
   private static final String ROOT = "dev.keel.";
   private static final Map<String, Set<String>> MAY_USE =
-      Map.of(
-          "protocol", Set.of(),
-          "runtime", Set.of("protocol"),
-          "simulator", Set.of("protocol", "runtime"),
-          "storage", Set.of("protocol", "runtime"),
-          "broker", Set.of("protocol", "runtime", "storage"),
-          "client", Set.of("protocol", "runtime"),
-          "gateway", Set.of("protocol", "runtime", "client"),
-          "example", Set.of("protocol", "client"),
-          "kafka", Set.of("protocol", "runtime", "client", "gateway"),
-          "cli", Set.of("kafka", "protocol", "runtime", "storage", "broker", "client", "gateway"));
+      Map.ofEntries(
+          Map.entry("protocol", Set.of()),
+          Map.entry("runtime", Set.of("protocol")),
+          Map.entry("simulator", Set.of("protocol", "runtime")),
+          Map.entry("storage", Set.of("protocol", "runtime")),
+          Map.entry("raft", Set.of("protocol")),
+          Map.entry("broker", Set.of("protocol", "runtime", "storage", "raft")),
+          Map.entry("client", Set.of("protocol", "runtime")),
+          Map.entry("gateway", Set.of("protocol", "runtime", "client")),
+          Map.entry("example", Set.of("protocol", "client")),
+          Map.entry("kafka", Set.of("protocol", "runtime", "client", "gateway")),
+          Map.entry(
+              "cli",
+              Set.of("kafka", "protocol", "runtime", "storage", "broker", "client", "gateway")));
 
   ModuleDependencies() {
     super("use only the modules below their own");

@@ -41,6 +41,10 @@ public record ReplicaSet(
         seeded);
   }
 
+  public List<ReplicaIncarnation> initialReplicas() {
+    return initialVoters.stream().map(ReplicaIncarnation::initial).toList();
+  }
+
   public List<DiskId> disks() {
     return replicas.stream().map(ReplicaIncarnation::disk).toList();
   }
@@ -112,7 +116,7 @@ public record ReplicaSet(
   private ReplicaSet recovered(List<ReplicaIncarnation> voters, long mapEpoch, Term highestKnown) {
     Term last =
         recovery != null && recovery.term().isAfter(highestKnown) ? recovery.term() : highestKnown;
-    var order = new ReplicaRecovery(mapEpoch, List.copyOf(voters), TermBlocks.nextAfter(last));
+    var order = new ReplicaRecovery(mapEpoch, List.copyOf(voters), last.afterRecovery());
     return new ReplicaSet(order.voters(), null, mapEpoch, initialVoters, order, seeded);
   }
 

@@ -8,12 +8,10 @@ import dev.keel.protocol.cluster.ClusterMap.FormerDisk;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Era;
 import dev.keel.protocol.cluster.LeaderHint;
-import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.RootRecoveryPlan;
 import dev.keel.protocol.cluster.RootStatus;
 import dev.keel.protocol.cluster.Term;
-import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cluster.VnodeRecoveryPlan;
 import dev.keel.protocol.codec.Codec;
@@ -37,8 +35,6 @@ public sealed interface Request<R>
         Request.MoveReplica,
         Request.InspectRoot,
         Request.SplitVnode,
-        Request.ReinstateVnode,
-        Request.ReportVoters,
         Request.RecoverRoot,
         Request.SurveyRoot,
         Request.RecoverVnode,
@@ -95,21 +91,6 @@ public sealed interface Request<R>
    */
   @Tag(10)
   record SplitVnode(VnodeId vnode, long lastHash) implements Request<Done> {}
-
-  /**
-   * From a vnode's leader to the root's: a late rollback has taken a split out of the map, and left
-   * it in the vnode's log. Nothing changes unless the ring gives that vnode the child's arc.
-   */
-  @Tag(11)
-  record ReinstateVnode(VnodeId parent, Vnode child) implements Request<Done>, BetweenBrokers {}
-
-  /**
-   * From a vnode's leader to the root's: its log has other voters than the replica set of that
-   * epoch, since a late rollback has taken back a move.
-   */
-  @Tag(12)
-  record ReportVoters(VnodeId vnode, long replicaSetEpoch, List<ReplicaIncarnation> voters)
-      implements Request<Done>, BetweenBrokers {}
 
   /**
    * Asks any broker to recover a root that has no leader, or without {@code acceptLoss}, only to

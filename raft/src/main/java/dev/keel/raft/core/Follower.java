@@ -95,6 +95,28 @@ final class Follower {
     }
   }
 
+  /** Whether the leader has another entry where this replica has a committed one. */
+  boolean isContradictedBy(RaftRpc rpc) {
+    return switch (rpc) {
+      case AppendEntries request ->
+          contradicts(request.previousIndex(), request.previousTerm())
+              || (request.previousIndex() < replica.commitIndex()
+                  && request.entries().stream()
+                      .anyMatch(entry -> contradicts(entry.index(), entry.term())));
+      case InstallSnapshot request -> contradicts(request.lastIndex(), request.lastTerm());
+      default -> false;
+    };
+  }
+
+  private boolean contradicts(long index, long term) {
+    if (index < log.baseIndex()) {
+      return term > log.termAt(log.baseIndex());
+    }
+    return index > replica.commitIndex()
+        ? term < log.termAt(replica.commitIndex())
+        : term != log.termAt(index);
+  }
+
   /** What a snapshot has replaced was committed, so the leader has the same. */
   private boolean matches(long index, long term) {
     return index < log.baseIndex() || log.has(index, term);

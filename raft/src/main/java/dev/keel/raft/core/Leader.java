@@ -194,11 +194,15 @@ final class Leader {
     return RaftQuorum.weigh(log.configuration(), member, standing);
   }
 
-  /** Only an entry of this term commits by being counted (section 5.4.2 of the Raft paper). */
+  /**
+   * Only an entry of this term commits by being counted (section 5.4.2 of the Raft paper). The
+   * leader's own copy is always among those that are flushed.
+   */
   private void countAnswers() {
     confirmedRound = highestWithQuorum(confirmedRound, round, Progress::answeredRound);
     long floor = Math.max(replica.commitIndex(), firstIndexOfTerm - 1);
-    long index = highestWithQuorum(floor, replica.writes.flushedIndex(), Progress::matchIndex);
+    long own = replica.writes.flushedIndex();
+    long index = Math.min(own, highestWithQuorum(floor, own, Progress::matchIndex));
     if (index > floor) {
       // An admitted replica counts only once it knows, so that news does not wait for a heartbeat.
       if (log.configurationAt(index).index() > replica.commitIndex()) {

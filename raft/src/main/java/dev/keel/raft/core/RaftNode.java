@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.Tenure;
+import dev.keel.protocol.cluster.Term;
 import dev.keel.raft.core.RaftRpc.AppendAccepted;
 import dev.keel.raft.core.RaftRpc.AppendEntries;
 import dev.keel.raft.core.RaftRpc.AppendRejected;
@@ -61,8 +62,9 @@ public final class RaftNode {
   private long leaderHeardAtMillis;
   private long appliedIndex;
   private Tenure latestTenure;
+  private boolean isObsolete;
 
-  /** All of {@code stored} must be durable before any of this node's messages is sent. */
+  /** {@code stored} is taken to be durable. */
   public RaftNode(
       ReplicaIncarnation self,
       Tenure tenure,
@@ -174,9 +176,9 @@ public final class RaftNode {
     replica.rewrite();
   }
 
-  /** Has the whole log written again, as one {@link LogWrite.Replace}. */
-  public void rewrite() {
-    replica.rewrite();
+  /** What the disk holds once all writes so far are made. */
+  public StoredLog stored() {
+    return replica.stored();
   }
 
   /** The writes to make, in order. */
@@ -288,6 +290,14 @@ public final class RaftNode {
     return latestTenure;
   }
 
+  /**
+   * Whether it has applied entries that the group lost with an empty disk, as a learner may have.
+   * It must then start again with its hard state, but with an empty log and state machine.
+   */
+  public boolean isObsolete() {
+    return isObsolete;
+  }
+
   /** The silent voters, if a majority answers and only the restart rule keeps it from electing. */
   public List<ReplicaIncarnation> awaitedVoters() {
     return leader == null ? election.awaitedVoters() : List.of();
@@ -336,8 +346,8 @@ public final class RaftNode {
     ReplicaIncarnation from = message.from();
     Standing standing = message.standing();
     switch (message.rpc()) {
-      case AppendEntries request -> follow(from).onAppend(request);
-      case InstallSnapshot request -> follow(from).onSnapshot(request);
+      case AppendEntries request -> onRequest(message, follower -> follower.onAppend(request));
+      case InstallSnapshot request -> onRequest(message, follower -> follower.onSnapshot(request));
       case AppendAccepted answer ->
           onAnswer(message, answer.round(), progress -> progress.onAccepted(answer));
       case AppendRejected answer ->
@@ -390,6 +400,18 @@ public final class RaftNode {
   private void onAnswer(RaftMessage message, long round, Consumer<Progress> update) {
     if (leading != null) {
       leading.onAnswer(message, round, update);
+    }
+  }
+
+  private void onRequest(RaftMessage message, Consumer<Follower> handler) {
+    Follower follower = follow(message.from());
+    if (follower.isContradictedBy(message.rpc())) {
+      check(
+          new Term(term()).hasJumpedSince(new Term(lastCommittedTerm())),
+          "a leader has every committed entry");
+      isObsolete = true;
+    } else {
+      handler.accept(follower);
     }
   }
 

@@ -110,10 +110,12 @@ final class ReplicaState {
   }
 
   void rewrite() {
+    write(new LogWrite.Replace(stored()));
+  }
+
+  StoredLog stored() {
     RaftSnapshot snapshot = log.snapshot();
-    write(
-        new LogWrite.Replace(
-            new StoredLog(hard, snapshot, log.between(snapshot.index(), log.lastIndex()))));
+    return new StoredLog(hard, snapshot, log.between(snapshot.index(), log.lastIndex()));
   }
 
   /**

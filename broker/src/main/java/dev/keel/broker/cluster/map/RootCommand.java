@@ -35,8 +35,8 @@ public sealed interface RootCommand {
   record ReplaceMap(ClusterMap next) implements RootCommand {}
 
   /**
-   * Raises the epoch in proportion to the terms since the last such command. If a late rollback has
-   * forked the root's log, the branch with the later terms wins, and so its map wins too.
+   * Follows a jump in the terms, and so entries that may have been lost. It raises the epoch beyond
+   * those of their maps.
    */
   @Tag(5)
   record SkipEpochs() implements RootCommand {}

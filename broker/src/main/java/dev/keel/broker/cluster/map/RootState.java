@@ -32,7 +32,10 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
   /** More than a cluster has brokers, so only a process that was away for years is forgotten. */
   private static final int MAX_REMOVALS = 2048;
 
-  /** So the shortest gap in terms outweighs 4,096 changes of the map. */
+  /** More changes of the map than a lost part of the log can have made. */
+  private static final long EPOCHS_PER_JUMP = 1L << 24;
+
+  /** For a skip without a jump, which only logs from before the restart rule hold. */
   private static final int EPOCHS_PER_TERM = 32;
 
   /** Skips use half of an era's epochs, so changes can never run out of them. */
@@ -71,9 +74,9 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
     return map;
   }
 
-  /** How many terms a {@link RootCommand.SkipEpochs} would account for. */
-  public long termsSinceLastSkip(Term term) {
-    return term.value() - termOfLastSkip;
+  /** Whether the terms have jumped since the last {@link RootCommand.SkipEpochs}. */
+  public boolean mustSkipEpochsIn(Term term) {
+    return term.hasJumpedSince(new Term(termOfLastSkip));
   }
 
   /** Whether this root itself took the disk off the roster, and so knows why. */
@@ -117,10 +120,11 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
   }
 
   private Result<ClusterMap> skipEpochs(ClusterMap old, Term term) {
-    long epoch =
-        Math.min(
-            old.epoch() + EPOCHS_PER_TERM * termsSinceLastSkip(term),
-            Era.of(old.epoch()).firstEpoch() + ROOM_FOR_SKIPS);
+    long skipped =
+        mustSkipEpochsIn(term)
+            ? EPOCHS_PER_JUMP
+            : EPOCHS_PER_TERM * (term.value() - termOfLastSkip);
+    long epoch = Math.min(old.epoch() + skipped, Era.of(old.epoch()).firstEpoch() + ROOM_FOR_SKIPS);
     termOfLastSkip = term.value();
     return setMap(old.inEpoch(Math.max(old.epoch(), epoch)));
   }

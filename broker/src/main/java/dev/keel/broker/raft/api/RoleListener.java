@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Is notified when a replica gains or loses leadership, on the control loop, and never from inside
- * MicroRaft.
+ * a call to Raft.
  *
  * @param <C> the group's commands
  * @param <R> what they answer

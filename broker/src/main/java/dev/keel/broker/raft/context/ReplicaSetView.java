@@ -2,30 +2,30 @@ package dev.keel.broker.raft.context;
 
 import static dev.keel.protocol.Invariant.check;
 
-import dev.keel.protocol.cluster.DiskId;
+import dev.keel.broker.raft.api.DiskFacts;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.raft.core.PeerFacts;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * One replica's view of its group: the replica set from the cluster map, and the order of
  * preference for leaders.
  */
-public final class ReplicaSetView {
+public final class ReplicaSetView implements PeerFacts {
   private final VnodeId group;
   private final ReplicaIncarnation self;
-  private final Predicate<DiskId> isFit;
+  private final DiskFacts disks;
   private ReplicaSet replicaSet;
 
   public ReplicaSetView(
-      VnodeId group, ReplicaIncarnation self, ReplicaSet replicaSet, Predicate<DiskId> isFit) {
+      VnodeId group, ReplicaIncarnation self, ReplicaSet replicaSet, DiskFacts disks) {
     this.group = group;
     this.self = self;
     this.replicaSet = replicaSet;
-    this.isFit = isFit;
+    this.disks = disks;
   }
 
   public void update(ReplicaSet next) {
@@ -46,7 +46,7 @@ public final class ReplicaSetView {
   }
 
   public boolean isFit(ReplicaIncarnation replica) {
-    return isFit.test(replica.disk());
+    return disks.isFit(replica.disk());
   }
 
   public boolean isPreferredLeader(ReplicaIncarnation replica) {
@@ -61,6 +61,13 @@ public final class ReplicaSetView {
     return replicaSet.hosts().stream().sorted(Comparator.comparing(host -> !isFit(host))).toList();
   }
 
+  /** Only while the map still names it, or an old log could revive a configuration that is over. */
+  @Override
+  public boolean countsAsEmpty(ReplicaIncarnation peer) {
+    return disks.countsAsEmpty(peer.disk()) && !replicaSet.hasEnded(peer);
+  }
+
+  @Override
   public boolean ranksAbove(ReplicaIncarnation peer) {
     List<ReplicaIncarnation> preference = leaderPreference();
     return !preference.contains(peer) || preference.indexOf(self) < preference.indexOf(peer);

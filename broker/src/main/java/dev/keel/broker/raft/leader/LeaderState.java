@@ -3,16 +3,17 @@ package dev.keel.broker.raft.leader;
 import dev.keel.broker.raft.api.Leadership;
 import dev.keel.broker.raft.context.RaftContext;
 import dev.keel.broker.raft.context.ReplicaSetView;
-import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.broker.raft.node.FollowerProgressTracker;
-import dev.keel.broker.raft.node.MicroRaftNode;
+import dev.keel.broker.raft.node.RaftDriver;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
+import dev.keel.raft.core.LogEntry;
+import dev.keel.raft.core.RaftNode;
 import dev.keel.runtime.Deferred;
 import dev.keel.runtime.Loop;
 import java.util.List;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LeaderState<C, R> implements Leadership<C, R> {
   private final Loop loop;
-  private final MicroRaftNode node;
+  private final RaftDriver<R> driver;
+  private final RaftNode node;
   private final Codec<C> codec;
   private final Deferred onChange;
   private final Term term;
@@ -39,19 +41,20 @@ public final class LeaderState<C, R> implements Leadership<C, R> {
   public LeaderState(
       RaftContext context,
       ReplicaSetView replicaSetView,
-      MicroRaftNode node,
+      RaftDriver<R> driver,
       Codec<C> codec,
       Deferred onChange) {
     this.loop = context.loop();
-    this.node = node;
+    this.driver = driver;
+    this.node = driver.node();
     this.codec = codec;
     this.onChange = onChange;
-    this.term = node.term();
+    this.term = new Term(node.term());
     this.proposals = new ProposalQueue<>(node, term);
     this.readIndex = new ReadIndexBatcher(node, term);
-    this.followers = new FollowerProgressTracker(node, context.clock());
+    this.followers = new FollowerProgressTracker(node);
     this.voterCheck = new VoterLivenessCheck(node, context.clock(), followers);
-    this.reconfiguration = new RaftReconfiguration(node, replicaSetView.self(), followers);
+    this.reconfiguration = new RaftReconfiguration(driver, replicaSetView.self(), followers);
     this.transfer = new LeadershipTransfer(node, replicaSetView, context, followers);
   }
 
@@ -79,13 +82,11 @@ public final class LeaderState<C, R> implements Leadership<C, R> {
   }
 
   public boolean isCurrent() {
-    return node.leads(term);
+    return node.role() == RaftNode.Role.LEADER && node.term() == term.value();
   }
 
-  public void onMessage(ReplicaIncarnation from, RaftRpc message) {
-    if (message instanceof RaftRpc.AppendAccepted ack && ack.term() == term.value()) {
-      followers.onAck(from, ack.round());
-    }
+  public void onApplied(LogEntry entry, List<Result<R>> results) {
+    proposals.onApplied(entry, results);
   }
 
   public void suspect(DiskId peer) {
@@ -103,18 +104,6 @@ public final class LeaderState<C, R> implements Leadership<C, R> {
     return reconfiguration.newcomersOutOfReach();
   }
 
-  /** See {@code RaftHost.votersAsOf}. */
-  public List<ReplicaIncarnation> votersAsOf(long mapEpoch) {
-    return reconfiguration.votersAsOf(mapEpoch);
-  }
-
-  /** See {@code RaftHost.cancelMoveUpTo}. */
-  public void cancelMoveUpTo(long mapEpoch) {
-    if (reconfiguration.cancelMoveUpTo(mapEpoch)) {
-      onChange.request();
-    }
-  }
-
   /** See {@code RaftHost.moveReplica}. */
   public ReplicaMove.Stage moveReplica(ReplicaMove move) {
     onChange.request();
@@ -128,10 +117,12 @@ public final class LeaderState<C, R> implements Leadership<C, R> {
 
   public void answer() {
     proposals.answer();
-    readIndex.answer();
+    if (isCurrent()) {
+      readIndex.answer();
+    }
   }
 
-  /** Hands MicroRaft what this turn has gathered. */
+  /** Hands the node what this turn has gathered. */
   public void advance() {
     if (isCurrent()) {
       transfer.advance(reconfiguration.nextToLeave());
@@ -152,6 +143,6 @@ public final class LeaderState<C, R> implements Leadership<C, R> {
   }
 
   private Failure notLeader() {
-    return Failure.notLeader(node.likelyLeader());
+    return Failure.notLeader(driver.likelyLeader());
   }
 }

@@ -4,12 +4,11 @@ import dev.keel.broker.raft.context.PauseExcludingClock;
 import dev.keel.broker.raft.context.RaftContext;
 import dev.keel.broker.raft.context.ReplicaSetView;
 import dev.keel.broker.raft.node.FollowerProgressTracker;
-import dev.keel.broker.raft.node.MicroRaftNode;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
+import dev.keel.raft.core.RaftNode;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +33,7 @@ final class LeadershipTransfer {
   /** An urgent transfer may be due to a slow disk, which slows the draining too. */
   private static final long URGENT_DRAIN_MILLIS = 1_000;
 
-  private final MicroRaftNode node;
+  private final RaftNode node;
   private final ReplicaSetView replicaSetView;
   private final PauseExcludingClock clock;
   private final Predicate<DiskId> isSlow;
@@ -48,17 +47,17 @@ final class LeadershipTransfer {
   private @Nullable ReplicaIncarnation lastTarget;
   private long drainUntilMillis;
   private long backoffUntilMillis;
-  private @Nullable CompletableFuture<?> transfer;
+  private boolean hasToldTarget;
 
   LeadershipTransfer(
-      MicroRaftNode node,
+      RaftNode node,
       ReplicaSetView replicaSetView,
       RaftContext context,
       FollowerProgressTracker followers) {
     this.node = node;
     this.replicaSetView = replicaSetView;
     this.clock = context.clock();
-    this.isSlow = context.isSlow();
+    this.isSlow = context.disks()::isSlow;
     this.followers = followers;
   }
 
@@ -96,7 +95,7 @@ final class LeadershipTransfer {
   /** A leader that is among the {@code leavers} transfers to a voter that is not. */
   void advance(List<ReplicaIncarnation> leavers) {
     boolean leaving = leavers.contains(replicaSetView.self());
-    if (transfer != null && transfer.isDone()) {
+    if (hasToldTarget && !node.isTransferring()) {
       abort();
     }
     if (!holdsProposals() && (leaving || !replicaSetView.isFit(replicaSetView.self()))) {
@@ -105,8 +104,10 @@ final class LeadershipTransfer {
     if (target == null) {
       return;
     }
-    if (node.isAllCommitted() && followers.hasReplicated(target, node.commitIndex())) {
-      transfer = node.transferTo(target);
+    if (node.commitIndex() == node.lastIndex()
+        && followers.hasReplicated(target, node.commitIndex())) {
+      node.transferTo(target);
+      hasToldTarget = true;
       target = null;
     } else if (clock.millis() >= drainUntilMillis) {
       abort();
@@ -114,7 +115,7 @@ final class LeadershipTransfer {
   }
 
   boolean holdsProposals() {
-    return target != null || transfer != null;
+    return target != null || hasToldTarget;
   }
 
   /** A target that has just failed to take over is tried last. */
@@ -142,7 +143,7 @@ final class LeadershipTransfer {
 
   private void abort() {
     target = null;
-    transfer = null;
+    hasToldTarget = false;
     backoffUntilMillis = clock.millis() + FollowerProgressTracker.TICK_MILLIS;
   }
 }

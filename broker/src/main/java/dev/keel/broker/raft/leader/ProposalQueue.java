@@ -1,9 +1,6 @@
 package dev.keel.broker.raft.leader;
 
 import dev.keel.broker.limits.MessageSizes;
-import dev.keel.broker.raft.log.PackedCommands;
-import dev.keel.broker.raft.log.RaftEntryPayload.Commands;
-import dev.keel.broker.raft.node.MicroRaftNode;
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.Outcome;
@@ -11,13 +8,14 @@ import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
-import io.microraft.Ordered;
+import dev.keel.raft.core.LogEntry;
+import dev.keel.raft.core.RaftEntryPayload.Commands;
+import dev.keel.raft.core.RaftNode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * they are applied.
  */
 final class ProposalQueue<R> {
-  /** Few, so that the next leader's first entry always fits, and load makes entries fuller. */
+  /** Few, so that load makes entries fuller. */
   private static final int MAX_UNCOMMITTED_ENTRIES = 8;
 
   private static final int MAX_QUEUED_BYTES = 16 << 20;
@@ -33,16 +31,18 @@ final class ProposalQueue<R> {
 
   private record Queued<R>(Bytes command, Callback<R> done) {}
 
-  private record Logged<R>(
-      CompletableFuture<Ordered<List<Result<R>>>> results, List<Callback<R>> waiting) {}
+  private record Logged<R>(long index, List<Callback<R>> waiting) {}
 
-  private final MicroRaftNode node;
+  private record Applied<R>(List<Result<R>> results, List<Callback<R>> waiting) {}
+
+  private final RaftNode node;
   private final Term term;
   private final Queue<Queued<R>> queue = new ArrayDeque<>();
   private final Queue<Logged<R>> logged = new ArrayDeque<>();
+  private final Queue<Applied<R>> applied = new ArrayDeque<>();
   private int queuedBytes;
 
-  ProposalQueue(MicroRaftNode node, Term term) {
+  ProposalQueue(RaftNode node, Term term) {
     this.node = node;
     this.term = term;
   }
@@ -72,27 +72,36 @@ final class ProposalQueue<R> {
         bytes += next.command().length();
       }
       queuedBytes -= bytes;
-      logged.add(
-          new Logged<>(node.replicate(new Commands(term, new PackedCommands(commands))), waiting));
+      logged.add(new Logged<>(node.propose(new Commands(term, commands)), waiting));
+    }
+  }
+
+  void onApplied(LogEntry entry, List<Result<R>> results) {
+    if (!logged.isEmpty()
+        && logged.element().index() == entry.index()
+        && entry.term() == term.value()) {
+      applied.add(new Applied<>(results, logged.remove().waiting()));
     }
   }
 
   void answer() {
-    while (!logged.isEmpty() && node.hasSucceeded(logged.element().results(), term)) {
-      Logged<R> entry = logged.remove();
-      Iterator<Result<R>> results = entry.results().join().getResult().iterator();
+    while (!applied.isEmpty()) {
+      Applied<R> entry = applied.remove();
+      Iterator<Result<R>> results = entry.results().iterator();
       entry.waiting().forEach(done -> done.complete(results.next()));
     }
   }
 
   /**
-   * What entered the log is unknown, whatever MicroRaft says of it: an entry that was truncated
-   * here may live on elsewhere, and a later leader may commit it.
+   * What entered the log is unknown: an entry that was truncated here may live on elsewhere, and a
+   * later leader may commit it.
    */
   void failAll(Failure refusal) {
     Failure unknown = refusal.withOutcome(Outcome.UNKNOWN);
+    applied.forEach(entry -> entry.waiting().forEach(done -> done.fail(unknown)));
     logged.forEach(entry -> entry.waiting().forEach(done -> done.fail(unknown)));
     queue.forEach(queued -> queued.done().fail(refusal));
+    applied.clear();
     logged.clear();
     queue.clear();
   }

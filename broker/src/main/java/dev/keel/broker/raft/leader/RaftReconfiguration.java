@@ -1,13 +1,13 @@
 package dev.keel.broker.raft.leader;
 
-import dev.keel.broker.raft.log.RaftConfiguration;
 import dev.keel.broker.raft.node.FollowerProgressTracker;
-import dev.keel.broker.raft.node.MicroRaftNode;
+import dev.keel.broker.raft.node.RaftDriver;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.ReplicaMove;
-import io.microraft.MembershipChangeMode;
-import io.microraft.impl.task.VoterChangeTask.Step;
+import dev.keel.raft.core.RaftConfiguration;
+import dev.keel.raft.core.RaftEntryPayload;
+import dev.keel.raft.core.RaftNode;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>The move itself is logged. Leaders act on that entry and never on their own maps, so one
  *       with an old map cannot bring back a replica that has deleted its Raft log.
- *   <li>The newcomers join as learners, and catch up.
+ *   <li>The newcomers join as learners, are admitted, and catch up.
  *   <li>The group enters the joint configuration of its old and new voters. It outlives any failure
  *       that the old and the new would each outlive.
  *   <li>It leaves that for the new voters. A leader that is not among them transfers leadership,
@@ -35,7 +35,8 @@ final class RaftReconfiguration {
   /** Longer than a chunk of a snapshot takes over any link that is still of use. */
   private static final long OUT_OF_REACH_MILLIS = 60_000;
 
-  private final MicroRaftNode node;
+  private final RaftDriver<?> driver;
+  private final RaftNode node;
   private final ReplicaIncarnation self;
   private final FollowerProgressTracker followers;
   private @Nullable ReplicaMove requested;
@@ -45,51 +46,23 @@ final class RaftReconfiguration {
   private @Nullable ReplicaMove ended;
 
   RaftReconfiguration(
-      MicroRaftNode node, ReplicaIncarnation self, FollowerProgressTracker followers) {
-    this.node = node;
+      RaftDriver<?> driver, ReplicaIncarnation self, FollowerProgressTracker followers) {
+    this.driver = driver;
+    this.node = driver.node();
     this.self = self;
     this.followers = followers;
   }
 
   /** Takes up a move, unless it has been already, and says how far it has come. */
   ReplicaMove.Stage request(ReplicaMove move) {
-    ReplicaMove committed = node.committedMove();
-    if (!cancelMoveUpTo(move.epoch() - 1)) {
-      takeUp(move);
+    ReplicaMove committed = driver.committedMove();
+    if (move.supersedes(committed) && move.supersedes(requested)) {
+      requested = move;
+      toLog = move;
     }
     return committed != null && committed.epoch() == move.epoch() && !node.isChangingMembers()
         ? stageOf(committed, node.configuration())
         : ReplicaMove.Stage.UNDER_WAY;
-  }
-
-  /**
-   * Calls off the move in progress, unless it is later than that epoch, and says whether there is
-   * such a move. The root goes beyond a move that has not ended only if a rollback has taken it
-   * back.
-   */
-  boolean cancelMoveUpTo(long epoch) {
-    ReplicaMove move = moveInProgress();
-    if (move == null || move.epoch() > epoch) {
-      return false;
-    }
-    takeUp(move.cancel());
-    return true;
-  }
-
-  private void takeUp(ReplicaMove move) {
-    if (move.supersedes(node.committedMove()) && move.supersedes(requested)) {
-      requested = move;
-      toLog = move;
-    }
-  }
-
-  List<ReplicaIncarnation> votersAsOf(long mapEpoch) {
-    ReplicaMove last = node.committedMove();
-    return node.isChangingMembers()
-            || node.configuration().isJoint()
-            || (last != null && last.epoch() > mapEpoch)
-        ? List.of()
-        : node.configuration().voters();
   }
 
   List<DiskId> newcomersOutOfReach() {
@@ -112,7 +85,7 @@ final class RaftReconfiguration {
 
   void advance() {
     if (toLog != null) {
-      node.replicateMove(toLog);
+      node.propose(new RaftEntryPayload.MoveIntent(toLog));
       toLog = null;
     }
     ReplicaMove move = moveInProgress();
@@ -123,13 +96,7 @@ final class RaftReconfiguration {
     if (configuration.isJoint()) {
       leaveJoint(move, configuration);
     } else if (move.cancelled()) {
-      node.changeMembership(
-          newcomersOf(move, configuration).getFirst(), MembershipChangeMode.REMOVE_MEMBER);
-    } else if (!predecessorsOf(move, configuration).isEmpty()) {
-      RaftConfiguration joint = configuration.joint(List.of(), predecessorsOf(move, configuration));
-      if (joint.isQuorum(this::hasJustAnswered)) {
-        node.changeVoters(joint, Step.BEGIN);
-      }
+      node.reconfigure(configuration.withoutLearner(newcomersOf(move, configuration).getFirst()));
     } else {
       move.addedReplicas().stream()
           .filter(newcomer -> !configuration.learners().contains(newcomer))
@@ -140,25 +107,28 @@ final class RaftReconfiguration {
 
   private void addLearner(ReplicaIncarnation newcomer) {
     // Or the newcomer would apply every commit since the last one, which takes far longer.
-    node.takeSnapshot();
-    node.changeMembership(newcomer, MembershipChangeMode.ADD_LEARNER);
+    driver.takeSnapshot();
+    node.reconfigure(node.configuration().withLearner(newcomer));
   }
 
   private void enterJoint(ReplicaMove move, RaftConfiguration configuration) {
     RaftConfiguration joint =
         configuration.joint(move.addedReplicas(), membersOn(move.out(), configuration));
-    if (joint.joining().stream().allMatch(newcomer -> hasCaughtUp(newcomer, configuration.index()))
-        && joint.isQuorum(this::hasJustAnswered)) {
-      node.changeVoters(joint, Step.BEGIN);
+    if (joint.joining().stream()
+            .allMatch(
+                newcomer ->
+                    followers.isAdmitted(newcomer) && hasCaughtUp(newcomer, configuration.index()))
+        && node.isQuorum(joint, this::hasJustAnswered)) {
+      node.reconfigure(joint);
     }
   }
 
   /** No voter is given up for a newcomer that has gone silent. The root will call that move off. */
   private void leaveJoint(ReplicaMove move, RaftConfiguration joint) {
     if (!nextToLeave().contains(self)
-        && joint.isQuorum(this::hasJustAnswered)
+        && node.isQuorum(joint, this::hasJustAnswered)
         && (move.cancelled() || joint.joining().stream().allMatch(this::hasJustAnswered))) {
-      node.changeVoters(joint, move.cancelled() ? Step.UNDO : Step.FINISH);
+      node.reconfigure(move.cancelled() ? joint.undone() : joint.finished());
     }
   }
 
@@ -174,7 +144,7 @@ final class RaftReconfiguration {
 
   /** The logged move, if it has a step left and the last one is committed. */
   private @Nullable ReplicaMove moveInProgress() {
-    ReplicaMove committed = node.committedMove();
+    ReplicaMove committed = driver.committedMove();
     if (committed == null || committed.equals(ended) || node.isChangingMembers()) {
       return null;
     }
@@ -201,14 +171,6 @@ final class RaftReconfiguration {
   private static List<ReplicaIncarnation> newcomersOf(
       ReplicaMove move, RaftConfiguration configuration) {
     return configuration.all().filter(move.addedReplicas()::contains).toList();
-  }
-
-  /** Voters on the newcomers' disks, left by a move that a rollback took back. They go first. */
-  private static List<ReplicaIncarnation> predecessorsOf(
-      ReplicaMove move, RaftConfiguration configuration) {
-    return configuration.voters().stream()
-        .filter(voter -> move.in().contains(voter.disk()) && !move.addedReplicas().contains(voter))
-        .toList();
   }
 
   private static List<ReplicaIncarnation> membersOn(

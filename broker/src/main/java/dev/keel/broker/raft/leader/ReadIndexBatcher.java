@@ -1,14 +1,13 @@
 package dev.keel.broker.raft.leader;
 
-import dev.keel.broker.raft.node.MicroRaftNode;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
+import dev.keel.raft.core.RaftNode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +17,14 @@ import org.jspecify.annotations.Nullable;
 final class ReadIndexBatcher {
   private static final int MAX_WAITING = 1 << 17;
 
-  private record Round(CompletableFuture<?> quorum, List<Callback<Term>> served) {}
+  private record Round(long number, List<Callback<Term>> served) {}
 
-  private final MicroRaftNode node;
+  private final RaftNode node;
   private final Term term;
   private List<Callback<Term>> waiting = new ArrayList<>();
   private @Nullable Round round;
 
-  ReadIndexBatcher(MicroRaftNode node, Term term) {
+  ReadIndexBatcher(RaftNode node, Term term) {
     this.node = node;
     this.term = term;
   }
@@ -41,14 +40,15 @@ final class ReadIndexBatcher {
 
   void beginRound() {
     if (round == null && !waiting.isEmpty()) {
-      round = new Round(node.beginReadIndexRound(), waiting);
+      round = new Round(node.beginReadRound(), waiting);
       waiting = new ArrayList<>();
     }
   }
 
+  /** Only while the node leads this term. */
   void answer() {
     Round current = round;
-    if (current != null && node.hasSucceeded(current.quorum(), term)) {
+    if (current != null && node.confirmedReadRound() >= current.number()) {
       round = null;
       Result<Term> confirmed = Result.ok(term);
       current.served().forEach(done -> done.complete(confirmed));

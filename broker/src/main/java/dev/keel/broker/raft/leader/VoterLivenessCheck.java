@@ -1,32 +1,31 @@
 package dev.keel.broker.raft.leader;
 
-import dev.keel.broker.limits.RaftTimings;
 import dev.keel.broker.raft.context.PauseExcludingClock;
 import dev.keel.broker.raft.node.FollowerProgressTracker;
-import dev.keel.broker.raft.node.MicroRaftNode;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
+import dev.keel.raft.core.RaftNode;
+import dev.keel.raft.core.RaftTimings;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 
 /**
- * Checks that all of a group's voters are alive and caught up. Each must answer a ReadIndex round
- * that began after the check did, so one that has just died is never counted.
+ * Checks that all of a group's voters are alive, admitted and caught up. Each must answer a
+ * ReadIndex round that began after the check did, so one that has just died is never counted.
  */
 final class VoterLivenessCheck {
   private record PendingCheck(
       long afterRound, long index, long untilMillis, Callback<Boolean> done) {}
 
-  private final MicroRaftNode node;
+  private final RaftNode node;
   private final PauseExcludingClock clock;
   private final FollowerProgressTracker followers;
   private final Queue<PendingCheck> checks = new ArrayDeque<>();
 
-  VoterLivenessCheck(
-      MicroRaftNode node, PauseExcludingClock clock, FollowerProgressTracker followers) {
+  VoterLivenessCheck(RaftNode node, PauseExcludingClock clock, FollowerProgressTracker followers) {
     this.node = node;
     this.clock = clock;
     this.followers = followers;
@@ -37,7 +36,7 @@ final class VoterLivenessCheck {
    * after this call.
    */
   Callback<Term> begin(Callback<Boolean> done) {
-    long round = node.lastReadIndexRound();
+    long round = node.lastReadRound();
     long index = node.commitIndex();
     return done.delegateFailure(
         confirmed ->
@@ -54,7 +53,12 @@ final class VoterLivenessCheck {
       if (!awaited.isEmpty() && clock.millis() < check.untilMillis() && mayYetAnswer(awaited)) {
         return;
       }
-      checks.remove().done().ok(awaited.stream().allMatch(voter -> keepsUp(voter, check)));
+      checks
+          .remove()
+          .done()
+          .ok(
+              node.standing().admitted()
+                  && awaited.stream().allMatch(voter -> keepsUp(voter, check)));
     }
   }
 
@@ -65,6 +69,7 @@ final class VoterLivenessCheck {
 
   private boolean isPresent(ReplicaIncarnation voter, PendingCheck check) {
     return followers.hasAnsweredAfter(voter, check.afterRound())
+        && followers.isAdmitted(voter)
         && followers.hasReplicated(voter, check.index());
   }
 
@@ -75,6 +80,7 @@ final class VoterLivenessCheck {
    */
   private boolean keepsUp(ReplicaIncarnation voter, PendingCheck check) {
     return followers.hasAnsweredAfter(voter, check.afterRound())
+        && followers.isAdmitted(voter)
         && followers.hasBoundedLag(voter, 1);
   }
 

@@ -1,16 +1,17 @@
 package dev.keel.broker.raft.log;
 
-import static dev.keel.protocol.Invariant.check;
-
-import dev.keel.broker.raft.log.RaftEntryPayload.Commands;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.codec.Codec;
-import io.microraft.model.log.LogEntry;
+import dev.keel.raft.core.HardState;
+import dev.keel.raft.core.LogEntry;
+import dev.keel.raft.core.RaftConfiguration;
+import dev.keel.raft.core.RaftEntryPayload;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One stored record of a replica's Raft log. Entries travel between brokers in this form too. */
+/** One stored record of a replica's Raft log. */
 public sealed interface RaftLogRecord {
   Codec<RaftLogRecord> CODEC = Codec.of(RaftLogRecord.class);
 
@@ -18,35 +19,30 @@ public sealed interface RaftLogRecord {
   @Tag(1)
   record Opened(ReplicaIncarnation owner) implements RaftLogRecord {}
 
+  /** A {@link HardState}, with the values of its tenures. */
   @Tag(2)
-  record TermAndVote(int term, @Nullable ReplicaIncarnation votedFor) implements RaftLogRecord {}
+  record TermAndVote(
+      long term, @Nullable ReplicaIncarnation votedFor, long votedForTenure, long admittedTenure)
+      implements RaftLogRecord {
+    static TermAndVote of(HardState state) {
+      return new TermAndVote(
+          state.term(), state.votedFor(), state.votedForTenure().value(), state.admitted().value());
+    }
+
+    HardState toHardState() {
+      return new HardState(term, votedFor, new Tenure(votedForTenure), new Tenure(admittedTenure));
+    }
+  }
 
   /** The snapshot that was taken at {@code index}, by the numbers of its chunks in the store. */
   @Tag(6)
-  record Snapshot(long index, int term, RaftConfiguration configuration, List<Long> chunks)
+  record Snapshot(long index, long term, RaftConfiguration configuration, List<Long> chunks)
       implements RaftLogRecord {}
 
   @Tag(4)
-  record Entry(long index, int term, RaftEntryPayload payload) implements RaftLogRecord {
-    public Entry {
-      check(
-          !(payload instanceof Commands commands)
-              || commands.encoded().isEmpty()
-              || commands.term().value() == term,
-          "a command enters the log in the term that proposed it");
-    }
-
-    public static Entry of(LogEntry entry) {
-      return new Entry(entry.getIndex(), entry.getTerm(), RaftEntryPayload.of(entry));
-    }
-
-    public LogEntry toLogEntry() {
-      return MicroRaftModels.FACTORY
-          .createLogEntryBuilder()
-          .setIndex(index)
-          .setTerm(term)
-          .setOperation(payload.forLog())
-          .build();
+  record Entry(long index, long term, RaftEntryPayload payload) implements RaftLogRecord {
+    static Entry of(LogEntry entry) {
+      return new Entry(entry.index(), entry.term(), entry.payload());
     }
   }
 
@@ -55,8 +51,8 @@ public sealed interface RaftLogRecord {
   record Truncated(long firstIndex) implements RaftLogRecord {}
 
   /**
-   * An earlier log had diverged, and is gone. One that ends in {@code term} or later outranks it.
+   * No longer written. An earlier log, which ended before {@code term}, had diverged and is gone.
    */
   @Tag(7)
-  record Discarded(int term) implements RaftLogRecord {}
+  record Discarded(long term) implements RaftLogRecord {}
 }

@@ -1,7 +1,4 @@
-/**
- * Raft's RPCs as they are encoded between brokers, and their conversion to and from MicroRaft's
- * objects.
- */
+/** Raft's messages as they are encoded between brokers. */
 @NullMarked
 package dev.keel.broker.raft.message;
 

@@ -3,28 +3,24 @@ package dev.keel.broker.raft.node;
 import static dev.keel.protocol.Invariant.check;
 
 import dev.keel.broker.raft.api.StateMachine;
-import dev.keel.broker.raft.log.RaftEntryPayload;
-import dev.keel.broker.raft.log.RaftEntryPayload.Commands;
 import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.ReplicaRecovery;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.result.Result;
+import dev.keel.raft.core.RaftEntryPayload;
+import dev.keel.raft.core.RaftEntryPayload.Commands;
 import dev.keel.runtime.Network;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Adapts a Keel state machine to MicroRaft: decodes and applies each committed entry, and takes and
- * installs snapshots.
- */
-public final class EntryApplier<C, R> implements io.microraft.statemachine.StateMachine {
+/** Decodes and applies each committed entry, and takes and installs a state machine's snapshots. */
+public final class EntryApplier<C, R> {
 
   private static final long MIN_BYTES_WORTH_COMPACTING = 64 << 10;
 
@@ -46,7 +42,6 @@ public final class EntryApplier<C, R> implements io.microraft.statemachine.State
   private long snapshotBytes;
 
   private long bytesSinceSnapshot;
-  private @Nullable Throwable failure;
 
   public EntryApplier(Codec<C> codec, StateMachine<C, R> machine, long minBytesBetweenSnapshots) {
     this.minBytesBetweenSnapshots = minBytesBetweenSnapshots;
@@ -56,12 +51,16 @@ public final class EntryApplier<C, R> implements io.microraft.statemachine.State
 
   /** The chunks of the snapshot with which a new group's log begins. */
   public static List<Bytes> firstSnapshot(List<Bytes> stateChunks) {
-    Bytes header = Codec.of(SnapshotHeader.class).encode(new SnapshotHeader(null, 0));
-    return Stream.concat(Stream.of(header), stateChunks.stream()).toList();
+    return withHeader(new SnapshotHeader(null, 0), stateChunks);
   }
 
-  static SnapshotHeader headerOf(List<?> chunks) {
-    return Codec.of(SnapshotHeader.class).decode((Bytes) chunks.getFirst());
+  private static List<Bytes> withHeader(SnapshotHeader header, List<Bytes> stateChunks) {
+    Bytes first = Codec.of(SnapshotHeader.class).encode(header);
+    return Stream.concat(Stream.of(first), stateChunks.stream()).toList();
+  }
+
+  static SnapshotHeader headerOf(List<Bytes> chunks) {
+    return Codec.of(SnapshotHeader.class).decode(chunks.getFirst());
   }
 
   /** It counts as a move that has been made, so that no earlier one is taken up again. */
@@ -75,13 +74,6 @@ public final class EntryApplier<C, R> implements io.microraft.statemachine.State
     return committedMove;
   }
 
-  /** Throws what the state machine threw. MicroRaft would log it and apply the next entry. */
-  void throwIfFailed() {
-    if (failure != null) {
-      throw new IllegalStateException("A committed command could not be applied.", failure);
-    }
-  }
-
   /** Waiting for the log to outgrow the state keeps a large state from being copied too often. */
   boolean wantsSnapshot() {
     return bytesSinceSnapshot > Math.max(minBytesBetweenSnapshots, snapshotBytes);
@@ -92,59 +84,39 @@ public final class EntryApplier<C, R> implements io.microraft.statemachine.State
     return bytesSinceSnapshot > Math.max(MIN_BYTES_WORTH_COMPACTING, snapshotBytes / 2);
   }
 
-  @Override
-  public List<Result<R>> runOperation(long index, Object operation) {
-    if (operation instanceof RaftEntryPayload.MoveIntent(ReplicaMove move)) {
-      committedMove = move.supersedes(committedMove) ? move : committedMove;
-      return List.of();
-    }
-    Commands commands = (Commands) operation;
+  public List<Result<R>> apply(RaftEntryPayload payload) {
+    return switch (payload) {
+      case Commands commands -> apply(commands);
+      case RaftEntryPayload.MembershipChange change -> List.of();
+      case RaftEntryPayload.MoveIntent(ReplicaMove move) -> {
+        committedMove = move.supersedes(committedMove) ? move : committedMove;
+        yield List.of();
+      }
+    };
+  }
+
+  private List<Result<R>> apply(Commands commands) {
     bytesSinceSnapshot += commands.bytes();
     List<Result<R>> results = new ArrayList<>(commands.encoded().size());
-    if (failure == null) {
-      try {
-        for (Bytes command : commands.encoded()) {
-          results.add(machine.apply(codec.decode(command), commands.term()));
-        }
-      } catch (RuntimeException | Error e) {
-        failure = e;
-      }
+    for (Bytes command : commands.encoded()) {
+      results.add(machine.apply(codec.decode(command), commands.term()));
     }
     return results;
   }
 
-  @Override
-  public void takeSnapshot(long index, Consumer<Object> chunks) {
-    throwIfFailed();
+  public List<Bytes> takeSnapshot() {
     List<Bytes> stateChunks = machine.snapshot();
     measure(stateChunks);
-    chunks.accept(
-        Codec.of(SnapshotHeader.class).encode(new SnapshotHeader(committedMove, recoveryEpoch)));
-    stateChunks.forEach(chunks);
+    return withHeader(new SnapshotHeader(committedMove, recoveryEpoch), stateChunks);
   }
 
-  @Override
-  public void installSnapshot(long index, List<Object> chunks) {
+  public void installSnapshot(List<Bytes> chunks) {
     SnapshotHeader header = headerOf(chunks);
     committedMove = header.committedMove();
     recoveryEpoch = header.recoveryEpoch();
-    List<Bytes> stateChunks = chunks.stream().skip(1).map(Bytes.class::cast).toList();
+    List<Bytes> stateChunks = chunks.subList(1, chunks.size());
     measure(stateChunks);
     machine.restore(stateChunks);
-  }
-
-  @Override
-  public Object getNewTermOperation() {
-    return Commands.NONE;
-  }
-
-  @Override
-  public long sizeOf(Object operationOrChunk) {
-    return switch (operationOrChunk) {
-      case Bytes chunk -> chunk.length();
-      case RaftEntryPayload payload -> payload.bytes();
-      default -> 0;
-    };
   }
 
   private void measure(List<Bytes> stateChunks) {

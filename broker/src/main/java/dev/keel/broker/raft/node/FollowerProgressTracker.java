@@ -1,10 +1,8 @@
 package dev.keel.broker.raft.node;
 
-import dev.keel.broker.raft.context.PauseExcludingClock;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
-import io.microraft.impl.state.FollowerState;
-import java.util.HashMap;
-import java.util.Map;
+import dev.keel.raft.core.FollowerStatus;
+import dev.keel.raft.core.RaftNode;
 
 /** Tracks how far a leader's followers have replicated, and how recently they answered. */
 public final class FollowerProgressTracker {
@@ -12,22 +10,16 @@ public final class FollowerProgressTracker {
 
   private static final int TICKS_PER_WINDOW = 8;
 
-  private final MicroRaftNode node;
-  private final PauseExcludingClock clock;
-  private final Map<ReplicaIncarnation, Long> lastRounds = new HashMap<>();
+  private final RaftNode node;
   private long committedAtTick;
   private long committedAtWindow;
   private long committedAtPreviousWindow;
   private long ticks;
 
-  public FollowerProgressTracker(MicroRaftNode node, PauseExcludingClock clock) {
+  public FollowerProgressTracker(RaftNode node) {
     this.node = node;
-    this.clock = clock;
-    this.committedAtTick = node.commitIndex();
-  }
 
-  public void onAck(ReplicaIncarnation follower, long round) {
-    lastRounds.merge(follower, round, Math::max);
+    this.committedAtTick = node.commitIndex();
   }
 
   public void tick() {
@@ -59,16 +51,22 @@ public final class FollowerProgressTracker {
   }
 
   public boolean hasReplicated(ReplicaIncarnation follower, long index) {
-    FollowerState state = node.follower(follower);
+    FollowerStatus state = node.follower(follower);
     return state != null && state.matchIndex() >= index;
   }
 
   public boolean wasHeardWithin(ReplicaIncarnation follower, long millis) {
-    FollowerState state = node.follower(follower);
-    return state != null && clock.timeoutClock().millis() - state.responseTimestamp() < millis;
+    FollowerStatus state = node.follower(follower);
+    return state != null && state.silentMillis() < millis;
   }
 
   public boolean hasAnsweredAfter(ReplicaIncarnation follower, long round) {
-    return lastRounds.getOrDefault(follower, 0L) > round;
+    FollowerStatus state = node.follower(follower);
+    return state != null && state.round() > round;
+  }
+
+  public boolean isAdmitted(ReplicaIncarnation follower) {
+    FollowerStatus state = node.follower(follower);
+    return state != null && state.admitted();
   }
 }

@@ -1,16 +1,14 @@
 package dev.keel.broker.raft.node;
 
-import dev.keel.broker.raft.context.RaftContext;
-import dev.keel.broker.raft.context.ReplicaSetView;
-import dev.keel.broker.raft.log.RaftConfiguration;
-import dev.keel.broker.raft.log.RaftEntryPayload.Commands;
 import dev.keel.broker.raft.log.RaftLogRecovery;
-import dev.keel.broker.raft.log.SeededRaftLog;
 import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.ReplicaRecovery;
 import dev.keel.protocol.cluster.Term;
-import dev.keel.protocol.cluster.TermBlocks;
-import java.util.ArrayList;
+import dev.keel.raft.core.HardState;
+import dev.keel.raft.core.RaftConfiguration;
+import dev.keel.raft.core.RaftEntryPayload.Commands;
+import dev.keel.raft.core.RaftSnapshot;
+import dev.keel.raft.core.StoredLog;
 import java.util.List;
 
 /**
@@ -24,37 +22,30 @@ public final class SurvivorLog {
   private SurvivorLog() {}
 
   public static boolean hasUndergone(RaftLogRecovery log, ReplicaRecovery recovery) {
-    List<Bytes> chunks = log.snapshotChunks();
+    List<Bytes> chunks = log.stored().snapshot().chunks();
     return chunks.isEmpty()
-        ? log.discardedFor() >= recovery.term().value()
+        ? log.stored().state().term() >= recovery.term().value()
         : EntryApplier.headerOf(chunks).recoveryEpoch() >= recovery.epoch();
   }
 
-  /** Stores the chunks, and gives the records, which the caller must write in the same turn. */
-  public static List<Bytes> force(
-      RaftContext context,
-      RaftLogRecovery log,
-      ReplicaRecovery recovery,
-      EntryApplier<?, ?> scratch,
-      Bytes command) {
-    if (!log.snapshotChunks().isEmpty()) {
-      scratch.installSnapshot(0, List.copyOf(log.snapshotChunks()));
+  /**
+   * The survivor keeps the admission that its log names, and no later one. So a copy of its disk
+   * from before the recovery, which would force the voters again, does not count.
+   */
+  public static StoredLog force(
+      StoredLog log, ReplicaRecovery recovery, EntryApplier<?, ?> scratch, Bytes command) {
+    if (log.snapshot().index() > 0) {
+      scratch.installSnapshot(log.snapshot().chunks());
     }
-    log.entries().stream()
-        .filter(entry -> entry.payload() instanceof Commands)
-        .forEach(entry -> scratch.runOperation(entry.index(), entry.payload()));
-
-    Term aboveOwn = TermBlocks.nextAfter(log.term());
+    log.entries().forEach(entry -> scratch.apply(entry.payload()));
+    Term aboveOwn = new Term(log.state().term()).afterRecovery();
     Term term = aboveOwn.isAfter(recovery.term()) ? aboveOwn : recovery.term();
-    long index = log.lastIndex() + 1;
-    scratch.runOperation(index, new Commands(term, List.of(command)));
+    scratch.apply(new Commands(term, List.of(command)));
     scratch.noteRecovery(recovery);
-    List<Bytes> chunks = new ArrayList<>();
-    scratch.takeSnapshot(index, chunk -> chunks.add((Bytes) chunk));
-
-    ReplicaSetView view = log.replicaSetView();
-    var voters = new RaftConfiguration(index, recovery.voters(), List.of(), List.of(), List.of());
-    return SeededRaftLog.of(
-        context.raftLogs(), view.group(), view.self(), index, term, term, voters, chunks);
+    var voters = RaftConfiguration.of(recovery.voters(), log.configuration().admissions());
+    return new StoredLog(
+        HardState.initial(term.value()),
+        new RaftSnapshot(log.lastIndex() + 1, term.value(), voters, scratch.takeSnapshot()),
+        List.of());
   }
 }

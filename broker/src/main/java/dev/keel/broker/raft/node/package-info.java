@@ -1,7 +1,4 @@
-/**
- * One MicroRaft node, run on the control loop, with the filters on its messages: the flush barrier,
- * election priority, and the suppression of empty appends.
- */
+/** One Raft node on the control loop: its writes, its messages and its state machine. */
 @NullMarked
 package dev.keel.broker.raft.node;
 

@@ -2,6 +2,7 @@ package dev.keel.lab.benchmark.age;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.raft.log.RaftLogWriter;
 import dev.keel.broker.raft.log.SeededRaftLog;
 import dev.keel.broker.raft.node.EntryApplier;
 import dev.keel.client.internal.InternalClient;
@@ -67,14 +68,10 @@ record AgedCluster(AgePlan plan, Path directory, List<Address> addresses, int me
       ReplicaSet replicaSet,
       DiskId disk,
       List<Bytes> snapshot) {
-    return SeededRaftLog.of(
-        raftLogs,
-        vnode,
-        replicaSet.incarnationOf(disk).orElseThrow(),
-        replicaSet,
-        SEED_TERM,
-        SEED_TERM,
-        EntryApplier.firstSnapshot(snapshot));
+    return new RaftLogWriter(raftLogs, vnode, replicaSet.incarnationOf(disk).orElseThrow())
+        .replace(
+            SeededRaftLog.of(
+                replicaSet, SEED_TERM, SEED_TERM, List.of(), EntryApplier.firstSnapshot(snapshot)));
   }
 
   private static ClusterMap initialize(Path directory, List<Address> addresses) {

@@ -1,8 +1,6 @@
 package dev.keel.lab.cluster.simulation;
 
-import dev.keel.broker.raft.log.RaftEntryPayload;
 import dev.keel.broker.raft.message.RaftEnvelope;
-import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.client.Start;
 import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.lab.cluster.harness.SimBroker;
@@ -15,6 +13,8 @@ import dev.keel.protocol.cluster.Zone;
 import dev.keel.protocol.cluster.ZoneRule;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
+import dev.keel.raft.core.RaftEntryPayload;
+import dev.keel.raft.core.RaftRpc;
 import dev.keel.simulator.Transmission;
 import java.time.Duration;
 import java.util.List;

@@ -1,11 +1,11 @@
 package dev.keel.lab.cluster.simulation.faults;
 
-import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.protocol.wire.VnodeRequest;
+import dev.keel.raft.core.RaftRpc;
 import java.util.function.Predicate;
 
 /**

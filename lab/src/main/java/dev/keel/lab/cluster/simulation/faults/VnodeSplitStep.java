@@ -1,8 +1,6 @@
 package dev.keel.lab.cluster.simulation.faults;
 
-import dev.keel.broker.raft.log.RaftEntryPayload;
 import dev.keel.broker.raft.message.RaftEnvelope;
-import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.broker.vnode.VnodeCommand;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.codec.Codec;
@@ -10,6 +8,8 @@ import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
+import dev.keel.raft.core.RaftEntryPayload;
+import dev.keel.raft.core.RaftRpc;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;

@@ -100,8 +100,7 @@ class JavaSamplesIT {
         .noneMatch(name -> name.contains("internal"));
     for (String jar : classpath().split(File.pathSeparator, -1)) {
       assertThat(entriesOf(jar))
-          .noneMatch(
-              name -> name.matches("(dev/keel/(broker|storage|gateway|cli)|io/microraft)/.*"));
+          .noneMatch(name -> name.matches("dev/keel/(broker|raft|storage|gateway|cli)/.*"));
     }
   }
 

@@ -3,11 +3,7 @@ package dev.keel.lab.cluster.scenario.recovery;
 import static dev.keel.lab.cluster.scenario.recovery.DoomedVnode.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.broker.raft.log.RaftConfiguration;
-import dev.keel.broker.raft.log.RaftEntryPayload;
-import dev.keel.broker.raft.log.RaftLogRecord;
 import dev.keel.broker.raft.message.RaftEnvelope;
-import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.client.GroupConsumer;
 import dev.keel.client.Reader;
 import dev.keel.client.Start;
@@ -35,6 +31,10 @@ import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.Notice;
+import dev.keel.raft.core.LogEntry;
+import dev.keel.raft.core.RaftConfiguration;
+import dev.keel.raft.core.RaftEntryPayload;
+import dev.keel.raft.core.RaftRpc;
 import dev.keel.simulator.testing.Reaches;
 import java.time.Duration;
 import java.time.Instant;
@@ -87,7 +87,7 @@ class RecoveryLossesTest {
                   && raft.group().equals(vnode.id)
                   && RaftEnvelope.CODEC.decode(raft.message()).message()
                       instanceof RaftRpc.AppendEntries append) {
-                for (RaftLogRecord.Entry entry : append.entries()) {
+                for (LogEntry entry : append.entries()) {
                   if (entry.payload() instanceof RaftEntryPayload.MembershipChange change
                       && change.after().isJoint()) {
                     joint.complete(change.after());

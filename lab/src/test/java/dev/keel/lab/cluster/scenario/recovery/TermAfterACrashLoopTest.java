@@ -5,13 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.simulator.Drive;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A replica starts again and again without its cache file, while the one that survives is down. */
+/** A replica starts again and again, while the one that survives is down. */
 class TermAfterACrashLoopTest {
   private final DoomedVnode vnode = new DoomedVnode(1, 3);
   private final SimCluster cluster = vnode.cluster;
@@ -25,12 +24,11 @@ class TermAfterACrashLoopTest {
     SimBroker looping = vnode.doomed.getFirst();
     for (int i = 0; i < starts; i++) {
       looping.machine().kill();
-      Drive drive = looping.machine().drive();
-      drive.restore(drive.copy());
+
       looping.start();
       cluster.runFor(Duration.ofSeconds(4));
     }
-    int before = termOfAJoin();
+    long before = termOfAJoin();
 
     vnode.doomed.forEach(broker -> broker.machine().wipe());
     cluster.brokers().forEach(SimBroker::start);
@@ -42,9 +40,9 @@ class TermAfterACrashLoopTest {
     assertThat(termOfAJoin()).as("the term").isGreaterThan(before);
   }
 
-  private int termOfAJoin() {
+  private long termOfAJoin() {
     var calls = cluster.client().groupCalls();
     var joined = calls.join(vnode.inside("billing"), List.of(DoomedVnode.TOPIC), Start.EARLIEST);
-    return Math.toIntExact(cluster.await(joined).token().term().value());
+    return cluster.await(joined).token().term().value();
   }
 }

@@ -142,21 +142,27 @@ class CursorExpiryTest {
 
   private static String loseExpiredSegment(SimCluster large) {
     List<DiskId> root = large.await(large.admin().view()).map().replicasOf(VnodeId.ROOT);
-    String topic =
-        IntStream.range(0, 100)
-            .mapToObj(i -> large.createTopic("topic-" + i).name().value())
-            .filter(
-                name ->
-                    Collections.disjoint(segmentReplicas(large, name), vnodeReplicas(large, name)))
-            .filter(
-                name ->
-                    segmentReplicas(large, name).stream().filter(root::contains).count() * 2
-                        < root.size())
-            .findFirst()
-            .orElseThrow();
-    List<SimBroker> holders = segmentReplicas(large, topic).stream().map(large::withDisk).toList();
-    large.publish(topic, LEFT + 1);
-    large.await(large.admin().split(topic, Bytes.EMPTY));
+    for (int i = 0; i < 100; i++) {
+      String topic = large.createTopic("topic-" + i).name().value();
+      List<DiskId> holders = segmentReplicas(large, topic);
+      if (Collections.disjoint(holders, vnodeReplicas(large, topic))
+          && keepsMajority(root, holders)) {
+        large.publish(topic, LEFT + 1);
+        large.await(large.admin().split(topic, Bytes.EMPTY));
+        if (large.describe(topic).ranges().stream()
+            .allMatch(half -> keepsMajority(half.placement().replicas(), holders))) {
+          return expireAndLose(large, topic, holders.stream().map(large::withDisk).toList());
+        }
+      }
+    }
+    throw new AssertionError("No topic can lose its first segment and nothing else.");
+  }
+
+  private static boolean keepsMajority(List<DiskId> replicas, List<DiskId> lost) {
+    return replicas.stream().filter(lost::contains).count() * 2 < replicas.size();
+  }
+
+  private static String expireAndLose(SimCluster large, String topic, List<SimBroker> holders) {
     large.await(
         large.admin().alterTopic(topic, old -> old.withRetention(5000, TopicSettings.UNLIMITED)));
 

@@ -3,7 +3,6 @@ package dev.keel.lab.cluster.scenario.vnodes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.broker.raft.message.RaftEnvelope;
-import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.client.Start;
 import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.common.Done;
@@ -19,6 +18,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
+import dev.keel.raft.core.RaftRpc;
 import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;

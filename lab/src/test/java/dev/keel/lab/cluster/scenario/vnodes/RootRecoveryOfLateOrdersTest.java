@@ -4,9 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.broker.raft.log.RaftEntryPayload;
 import dev.keel.broker.raft.message.RaftEnvelope;
-import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.client.Start;
 import dev.keel.client.internal.admin.AccessTokenAdmin;
 import dev.keel.client.internal.admin.VnodeRecoveries;
@@ -20,6 +18,8 @@ import dev.keel.protocol.access.Right;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
+import dev.keel.raft.core.RaftEntryPayload;
+import dev.keel.raft.core.RaftRpc;
 import dev.keel.simulator.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
