@@ -1,32 +1,16 @@
 package dev.keel.cli.records;
 
-import static java.util.Comparator.comparingLong;
-import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
-
 import dev.keel.cli.terminal.CommandException;
 import dev.keel.cli.terminal.ResultPrinter;
 import dev.keel.cli.terminal.ServerOption;
 import dev.keel.cli.terminal.SignalHandler;
-import dev.keel.client.Producer;
-import dev.keel.client.ProducerOptions;
 import dev.keel.client.ReadRecord;
-import dev.keel.client.Receipt;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.common.Bytes;
-import dev.keel.protocol.segment.ProducerId;
-import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.OrphanedTail;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -54,7 +38,10 @@ public final class OrphanCommands {
     long damaged = 0;
     try (InternalClient client = server.connect()) {
       for (OrphanedTail tail : find(client.clusterAdmin(), names)) {
-        OrphanedRecords orphans = recordsOf(client.clusterAdmin(), List.of(tail));
+        var orphans =
+            new OrphanedRecords<ReadRecord>(
+                List.of(tail),
+                (same, from) -> client.clusterAdmin().readOrphans(same, from).join());
         while (orphans.findIntact()) {
           orphans.readIntact(records -> print(printer, records));
         }
@@ -80,41 +67,13 @@ public final class OrphanCommands {
                   "Go on though resends may have expired, or be in a tail that is not named.")
           boolean acceptDuplicates,
       @Parameters(paramLabel = "TAIL", arity = "1..*", description = TAILS) List<String> names) {
-    long count = 0;
-    long damaged = 0;
     try (InternalClient client = server.connect()) {
-      Collection<List<OrphanedTail>> chosen = byBeginning(find(client.clusterAdmin(), names));
-      Map<OrphanedTail, Set<Long>> resent = new HashMap<>();
-      chosen.stream()
-          .map(OrphanCommands::longest)
-          .collect(groupingBy(OrphanedTail::topic, LinkedHashMap::new, toList()))
-          .values()
-          .forEach(
-              ofTopic ->
-                  resent.putAll(
-                      client.clusterAdmin().findResent(ofTopic, acceptDuplicates).join()));
-      for (List<OrphanedTail> tails : chosen) {
-        OrphanedRecords orphans = recordsOf(client.clusterAdmin(), tails);
-        orphans.leaveOut(requireNonNull(resent.get(longest(tails))));
-        while (orphans.findIntact()) {
-          // A record always gets the same producer and number, whoever sends it, so it is stored
-          // once.
-          long from = orphans.position();
-          long beginning = orphans.afterLastLeftOut();
-          SegmentId segment = tails.getFirst().segment();
-          String name =
-              ProducerId.REPUBLISHER + segment.topic() + "-" + segment.number() + "-" + beginning;
-          try (Producer producer =
-              client.producer(ProducerOptions.DEFAULT.named(name, from - beginning))) {
-            orphans.readIntact(records -> publish(producer, records));
-          }
-          count += orphans.position() - from;
-        }
-        damaged += orphans.damaged();
-      }
+      var republisher = new Republisher(client, CompletableFuture::join);
+      republisher.republish(find(client.clusterAdmin(), names), acceptDuplicates);
+      long count = republisher.stored();
+      output.print(Map.of("count", count), "Stored " + ResultPrinter.count(count, "record") + ".");
+      failIfAny(republisher.damaged());
     }
-    output.print(Map.of("count", count), "Stored " + ResultPrinter.count(count, "record") + ".");
-    failIfAny(damaged);
   }
 
   @Command(
@@ -131,23 +90,6 @@ public final class OrphanCommands {
     }
     output.print(
         Map.of("discarded", records), "Discarded " + ResultPrinter.count(records, "record") + ".");
-  }
-
-  private static Collection<List<OrphanedTail>> byBeginning(List<OrphanedTail> tails) {
-    record Beginning(SegmentId segment, long position) {}
-    return tails.stream()
-        .collect(
-            groupingBy(
-                tail -> new Beginning(tail.segment(), tail.from()), LinkedHashMap::new, toList()))
-        .values();
-  }
-
-  private static OrphanedTail longest(List<OrphanedTail> tails) {
-    return Collections.max(tails, comparingLong(OrphanedTail::to));
-  }
-
-  private static OrphanedRecords recordsOf(ClusterAdmin admin, List<OrphanedTail> tails) {
-    return new OrphanedRecords(tails, (tail, from) -> admin.readOrphans(tail, from).join());
   }
 
   private static void failIfAny(long damaged) {
@@ -181,17 +123,6 @@ public final class OrphanCommands {
   private static boolean holds(Bytes bytes, char wanted) {
     return IntStream.range(0, bytes.length())
         .anyMatch(i -> bytes.array()[bytes.offset() + i] == wanted);
-  }
-
-  private static void publish(Producer producer, List<ReadRecord> records) {
-    List<CompletableFuture<Receipt>> sent = new ArrayList<>();
-    for (ReadRecord record : records) {
-      if (!producer.hasRoom()) {
-        producer.room().join();
-      }
-      sent.add(producer.send(record.topic(), record.toNewRecord()));
-    }
-    sent.forEach(CompletableFuture::join);
   }
 
   private static List<OrphanedTail> find(ClusterAdmin admin, List<String> names) {

@@ -1,6 +1,5 @@
 package dev.keel.cli.records;
 
-import dev.keel.client.ReadRecord;
 import dev.keel.protocol.topic.OrphanedTail;
 import java.util.List;
 import java.util.Set;
@@ -11,9 +10,9 @@ import java.util.function.Consumer;
  * Goes through the records that some tails of one segment hold between them. Those tails begin with
  * the same records, so one may have what is damaged in another.
  */
-final class OrphanedRecords {
+final class OrphanedRecords<R> {
   private final List<OrphanedTail> tails;
-  private final BiFunction<OrphanedTail, Long, List<ReadRecord>> reader;
+  private final BiFunction<OrphanedTail, Long, List<R>> reader;
   private final long end;
   private long position;
   private long damaged;
@@ -21,8 +20,7 @@ final class OrphanedRecords {
   private long afterLastLeftOut;
 
   /** The tails must begin at one position. {@code reader} gives no record where one is damaged. */
-  OrphanedRecords(
-      List<OrphanedTail> tails, BiFunction<OrphanedTail, Long, List<ReadRecord>> reader) {
+  OrphanedRecords(List<OrphanedTail> tails, BiFunction<OrphanedTail, Long, List<R>> reader) {
     this.tails = tails;
     this.reader = reader;
     this.end = tails.stream().mapToLong(OrphanedTail::to).max().orElseThrow();
@@ -61,18 +59,18 @@ final class OrphanedRecords {
   }
 
   /** Reads on to the next record that is damaged or left out, or the end. */
-  void readIntact(Consumer<List<ReadRecord>> each) {
-    for (List<ReadRecord> records = next(); !records.isEmpty(); records = next()) {
+  void readIntact(Consumer<List<R>> each) {
+    for (List<R> records = next(); !records.isEmpty(); records = next()) {
       each.accept(records);
       position += records.size();
     }
   }
 
-  private List<ReadRecord> next() {
+  private List<R> next() {
     if (leftOut.contains(position)) {
       return List.of();
     }
-    List<ReadRecord> records = read();
+    List<R> records = read();
     int wanted = 0;
     while (wanted < records.size() && !leftOut.contains(position + wanted)) {
       wanted++;
@@ -80,7 +78,7 @@ final class OrphanedRecords {
     return records.subList(0, wanted);
   }
 
-  private List<ReadRecord> read() {
+  private List<R> read() {
     return tails.stream()
         .filter(tail -> position < tail.to())
         .map(tail -> reader.apply(tail, position))

@@ -42,7 +42,7 @@ class OrphanedRecordsTest {
     List<OrphanedTail> tails =
         IntStream.range(0, copies.length).mapToObj(i -> tail(i, copies[i].length())).toList();
     var orphans =
-        new OrphanedRecords(
+        new OrphanedRecords<ReadRecord>(
             tails, (tail, from) -> recordAt(copies[tails.indexOf(tail)], from.intValue()));
     orphans.leaveOut(leftOut);
     List<String> runs = new ArrayList<>();

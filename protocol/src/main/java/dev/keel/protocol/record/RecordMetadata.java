@@ -5,14 +5,18 @@ import dev.keel.common.ErrorCode;
 import dev.keel.common.Header;
 import dev.keel.common.KeelException;
 import dev.keel.common.NewRecord;
+import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.RecordOrigin;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The middle field of a packed record, validated: its headers, still packed, and its attributes.
  */
-record RecordMetadata(Bytes packedHeaders, int headerCount, OptionalLong eventTime) {
-  static final RecordMetadata NONE = new RecordMetadata(Bytes.EMPTY, 0, OptionalLong.empty());
+record RecordMetadata(
+    Bytes packedHeaders, int headerCount, OptionalLong eventTime, @Nullable RecordOrigin origin) {
+  static final RecordMetadata NONE = new RecordMetadata(Bytes.EMPTY, 0, OptionalLong.empty(), null);
 
   static RecordMetadata parse(Bytes packed) {
     FieldReader fields = new FieldReader(packed);
@@ -28,7 +32,7 @@ record RecordMetadata(Bytes packedHeaders, int headerCount, OptionalLong eventTi
       }
       fields.field();
     }
-    return new RecordMetadata(packed, count, OptionalLong.empty());
+    return new RecordMetadata(packed, count, OptionalLong.empty(), null);
   }
 
   List<Header> headerList() {
@@ -48,7 +52,7 @@ record RecordMetadata(Bytes packedHeaders, int headerCount, OptionalLong eventTi
   private static RecordMetadata withAttributes(Bytes packedHeaders, int count, Bytes packed) {
     FieldReader attributes = new FieldReader(packed);
     long flags = attributes.varint();
-    if ((flags & ~RecordPacker.EVENT_TIME) != 0) {
+    if ((flags & ~(RecordPacker.EVENT_TIME | RecordPacker.ORIGIN)) != 0) {
       throw KeelException.refused(
           ErrorCode.BAD_REQUEST,
           "A record has an attribute that this version of Keel does not know.");
@@ -57,10 +61,15 @@ record RecordMetadata(Bytes packedHeaders, int headerCount, OptionalLong eventTi
         (flags & RecordPacker.EVENT_TIME) == 0
             ? OptionalLong.empty()
             : OptionalLong.of(attributes.varint());
+    RecordOrigin origin =
+        (flags & RecordPacker.ORIGIN) == 0
+            ? null
+            : new RecordOrigin(
+                new ProducerId(attributes.varint()), attributes.varint(), attributes.varint());
     // Attributes do not count in a record's size, so padding would evade its limit.
     if (attributes.hasMore()) {
       throw FieldReader.malformed();
     }
-    return new RecordMetadata(packedHeaders, count, eventTime);
+    return new RecordMetadata(packedHeaders, count, eventTime, origin);
   }
 }

@@ -3,6 +3,7 @@ package dev.keel.protocol.record;
 import dev.keel.common.Bytes;
 import dev.keel.common.Header;
 import dev.keel.common.NewRecord;
+import dev.keel.protocol.segment.RecordOrigin;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ public final class RecordPacker {
   /** The flag of the event time, in milliseconds. */
   static final long EVENT_TIME = 1;
 
+  /** The flag of a {@link RecordOrigin}, which is three varints. */
+  static final long ORIGIN = 2;
+
   /** A length of zero in two bytes, which no other field's length takes. */
   private static final Bytes NULL_FIELD = Bytes.wrap(new byte[] {(byte) 0x80, 0});
 
@@ -42,8 +46,12 @@ public final class RecordPacker {
   }
 
   public void add(NewRecord record) {
+    add(record, null);
+  }
+
+  public void add(NewRecord record, @Nullable RecordOrigin origin) {
     field(record.key());
-    field(packMetadata(record));
+    field(packMetadata(record, origin));
     field(record.tombstone() ? null : record.value());
   }
 
@@ -58,15 +66,21 @@ public final class RecordPacker {
     return Bytes.wrap(packed, 0, size);
   }
 
-  private static Bytes packMetadata(NewRecord record) {
-    if (record.headerList().isEmpty() && record.eventTime().isEmpty()) {
+  private static Bytes packMetadata(NewRecord record, @Nullable RecordOrigin origin) {
+    long flags = (record.eventTime().isPresent() ? EVENT_TIME : 0) | (origin != null ? ORIGIN : 0);
+    if (record.headerList().isEmpty() && flags == 0) {
       return Bytes.EMPTY;
     }
     RecordPacker metadata = packHeaders(record.headerList());
-    if (record.eventTime().isPresent()) {
+    if (flags != 0) {
       RecordPacker attributes = new RecordPacker(16);
-      attributes.varint(EVENT_TIME);
-      attributes.varint(record.eventTime().getAsLong());
+      attributes.varint(flags);
+      record.eventTime().ifPresent(attributes::varint);
+      if (origin != null) {
+        attributes.varint(origin.producer().value());
+        attributes.varint(origin.sequence());
+        attributes.varint(origin.tail());
+      }
       metadata.field(attributes.finish());
     }
     return metadata.finish();

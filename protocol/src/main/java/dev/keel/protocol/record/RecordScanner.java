@@ -5,6 +5,7 @@ import dev.keel.common.Header;
 import dev.keel.common.KeelException;
 import dev.keel.common.NewRecord;
 import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.segment.RecordOrigin;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,11 @@ public final class RecordScanner {
 
   public OptionalLong eventTime() {
     return metadata().eventTime();
+  }
+
+  /** Any producer can pack one, so it counts only in the batch of a republisher. */
+  public @Nullable RecordOrigin origin() {
+    return metadata().origin();
   }
 
   /** This record as it was sent. */

@@ -1,5 +1,6 @@
 package dev.keel.protocol.topic;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.segment.SegmentId;
 
@@ -17,6 +18,12 @@ public record OrphanedTail(
   /** The name by which an operator refers to this tail. */
   public String name() {
     return topic + "/" + segment.number() + "/" + holder;
+  }
+
+  /** The same for the tails that begin with the same record, whoever holds them. */
+  public long beginning() {
+    return Hashing.xxh3_64()
+        .hashLongLongLongToLong(segment.topic().value(), segment.number(), from);
   }
 
   public long records() {

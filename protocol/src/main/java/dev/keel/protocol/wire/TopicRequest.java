@@ -297,10 +297,10 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
 
   /**
    * Reads on through a topic, for the batches of some producers that may hold records of an
-   * orphaned tail again.
+   * orphaned tail again, and for all that were republished.
    *
    * @param lastSequences the number of each {@link Batch#sender}'s last record in the tail
-   * @param untilMillis the search of a range ends at a later timestamp
+   * @param untilMillis those producers' batches with a later timestamp are left out
    * @param tail the tail's segment, if the search began at the tail's position. It is refused if
    *     that position may lie beyond the resends
    */

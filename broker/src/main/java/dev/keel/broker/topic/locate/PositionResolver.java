@@ -224,17 +224,21 @@ public final class PositionResolver {
               done.ok(
                   new FindResent.Page(
                       read.batches().stream()
-                          .filter(
-                              batch ->
-                                  batch.sequenceBounds()[0]
-                                      <= request.lastSequences().getOrDefault(batch.sender(), 0L))
+                          .filter(batch -> mayHoldResend(batch, request))
                           .toList(),
-                      last.timestampMillis() > request.untilMillis()
+                      location.isActive() && last.end() >= end
                           ? otherKeys
                           : request.from().max(location.keys().at(last.end())),
                       read.batches().getFirst().timestampMillis(),
                       passedExpired));
             }));
+  }
+
+  private static boolean mayHoldResend(Batch batch, FindResent request) {
+    return batch.sender().isRepublisher()
+        || (batch.timestampMillis() <= request.untilMillis()
+            && batch.sequenceBounds()[0]
+                <= request.lastSequences().getOrDefault(batch.sender(), 0L));
   }
 
   /** An offline range has no writer, so its lag is estimated from the copy that survives. */

@@ -3,7 +3,6 @@ package dev.keel.client.internal.admin;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.client.ReadRecord;
-import dev.keel.client.RecordId;
 import dev.keel.client.internal.session.ClientSession;
 import dev.keel.common.Bytes;
 import dev.keel.common.Done;
@@ -22,7 +21,6 @@ import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.GroupDescription;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.keys.StepFunction;
-import dev.keel.protocol.record.RecordScanner;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
@@ -52,7 +50,6 @@ import dev.keel.protocol.wire.TopicRequest.Split;
 import dev.keel.protocol.wire.VnodeRequest.ListGroups;
 import dev.keel.protocol.wire.VnodeRequest.ListTopics;
 import dev.keel.protocol.wire.VnodeStatus;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -325,6 +322,12 @@ public final class ClusterAdmin {
    * @param from {@link OrphanedTail#from}, plus the number of its records that have been passed
    */
   public CompletableFuture<List<ReadRecord>> readOrphans(OrphanedTail tail, long from) {
+    return traceOrphans(tail, from)
+        .thenApply(all -> all.stream().map(TracedRecord::record).toList());
+  }
+
+  /** The same, with each record's origin. */
+  public CompletableFuture<List<TracedRecord>> traceOrphans(OrphanedTail tail, long from) {
     requireNonNull(tail);
     return session.submit(
         done ->
@@ -515,28 +518,12 @@ public final class ClusterAdmin {
             }));
   }
 
-  static List<ReadRecord> unpack(OrphanedTail tail, List<Batch> batches, long from) {
-    TopicId topicId = tail.segment().topic();
-    List<ReadRecord> records = new ArrayList<>();
-    for (Batch batch : batches) {
-      RecordScanner scanner = new RecordScanner(batch.packedRecords());
-      for (long position = batch.position(); scanner.next(); position++) {
-        if (position < from) {
-          continue; // After a read that failed, the next may begin inside a batch.
-        }
-        RecordId id = new RecordId(topicId.value(), scanner.keyHash(), position);
-        records.add(
-            new ReadRecord(
-                tail.topic().value(),
-                id,
-                batch.timestampMillis(),
-                scanner.key(),
-                scanner.value(),
-                scanner.headerList(),
-                scanner.tombstone(),
-                scanner.eventTime()));
-      }
-    }
-    return records;
+  /** After a read that failed, the next may begin inside a batch. */
+  private static List<TracedRecord> unpack(OrphanedTail tail, List<Batch> batches, long from) {
+    return batches.stream()
+        .flatMap(
+            batch ->
+                TracedRecord.allIn(batch, tail).stream().skip(Math.max(0, from - batch.position())))
+        .toList();
   }
 }

@@ -1,7 +1,5 @@
 package dev.keel.client.internal.admin;
 
-import dev.keel.client.ReadRecord;
-import dev.keel.client.RecordId;
 import dev.keel.client.internal.session.ClientSession;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.NewRecord;
@@ -9,6 +7,7 @@ import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.RecordOrigin;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.wire.TopicRequest.FenceResends;
@@ -30,6 +29,9 @@ import java.util.Set;
  * contents say of which record. Equal records of one producer can stand for each other. An unnamed
  * producer's batch keeps only its last number, but that bounds the others, and a resend has the
  * same ends. Named producers are fenced first, since a successor could resend after the search.
+ *
+ * <p>A record that was republished from another tail counts under its {@link RecordOrigin}, however
+ * much later that was.
  */
 final class ResentRecordSearch {
   /** How far the search goes beyond the first later record: the longest that a producer retries. */
@@ -39,8 +41,8 @@ final class ResentRecordSearch {
   private static final long NAMED_SPAN_MILLIS = Duration.ofHours(26).toMillis();
 
   private record Contents(ProducerId producer, NewRecord record) {
-    static Contents of(Batch batch, ReadRecord record) {
-      return new Contents(batch.sender(), record.toNewRecord());
+    static Contents of(TracedRecord traced) {
+      return new Contents(traced.origin().producer(), traced.record().toNewRecord());
     }
   }
 
@@ -51,8 +53,11 @@ final class ResentRecordSearch {
   private final TailSummary summary;
   private final Map<OrphanedTail, Set<Long>> laterTails;
 
-  /** By id, since the two halves of a merged range may each read the same batch. */
-  private final Map<Contents, Set<RecordId>> resends = new HashMap<>();
+  /**
+   * By number, since one resend may be met twice: in both halves of a merged range, or in a tail
+   * and republished.
+   */
+  private final Map<Contents, Set<Long>> resends = new HashMap<>();
 
   /** Whether the search also reads what the topic had before the tail. */
   private boolean readsEarlierRecords;
@@ -175,31 +180,38 @@ final class ResentRecordSearch {
   }
 
   /** An unnamed producer's numbers are only bounds, so the time must agree. */
-  private boolean precedesTail(Batch batch, long sequenceBound) {
-    return readsEarlierRecords
-        && sequenceBound < summary.firstSequences.getOrDefault(batch.sender(), 0L)
+  private boolean precedesTail(Batch batch, RecordOrigin origin) {
+    return (readsEarlierRecords || batch.sender().isRepublisher())
+        && origin.sequence() < summary.firstSequences.getOrDefault(origin.producer(), 0L)
         && (batch.isNamed() || batch.timestampMillis() <= summary.timestamps.getMin());
   }
 
-  private void noteResends(Batch batch) {
-    noteResends(batch, ClusterAdmin.unpack(tail, List.of(batch), batch.position()), Set.of());
+  /** A repeat sends this tail's records under the same numbers again, which stores them once. */
+  private boolean isRepublishedFromTail(Batch batch, RecordOrigin origin) {
+    return batch.sender().isRepublisher() && origin.tail() == tail.beginning();
   }
 
-  private void noteResends(Batch batch, List<ReadRecord> records, Set<Long> leftOut) {
-    long lastInTail = summary.lastSequences.getOrDefault(batch.sender(), 0L);
-    long[] bounds = batch.sequenceBounds();
+  private void noteResends(Batch batch) {
+    noteResends(batch, TracedRecord.allIn(batch, tail), Set.of());
+  }
+
+  private void noteResends(Batch batch, List<TracedRecord> records, Set<Long> leftOut) {
     for (int i = 0; i < records.size(); i++) {
-      if (bounds[i] <= lastInTail
-          && !precedesTail(batch, bounds[i])
+      RecordOrigin origin = records.get(i).origin();
+      if (origin.sequence() <= summary.lastSequences.getOrDefault(origin.producer(), 0L)
+          && !precedesTail(batch, origin)
+          && !isRepublishedFromTail(batch, origin)
           && !leftOut.contains(batch.position() + i)) {
         resends
-            .computeIfAbsent(Contents.of(batch, records.get(i)), unused -> new HashSet<>())
-            .add(records.get(i).id());
+            .computeIfAbsent(Contents.of(records.get(i)), unused -> new HashSet<>())
+            .add(origin.sequence());
       }
     }
   }
 
+  /** A resend stands for the record with its own number, or else for the last equal one. */
   private void match() {
+    Set<Long> resent = new HashSet<>();
     Map<Contents, List<Long>> equal = new HashMap<>();
     var reader =
         new TailReader(
@@ -207,8 +219,11 @@ final class ResentRecordSearch {
             tail,
             (batch, records) -> {
               for (int i = 0; i < records.size(); i++) {
-                Contents contents = Contents.of(batch, records.get(i));
-                if (resends.containsKey(contents)) {
+                Contents contents = Contents.of(records.get(i));
+                Set<Long> numbers = resends.get(contents);
+                if (numbers != null && numbers.remove(records.get(i).origin().sequence())) {
+                  resent.add(batch.position() + i);
+                } else if (numbers != null) {
                   equal
                       .computeIfAbsent(contents, unused -> new ArrayList<>())
                       .add(batch.position() + i);
@@ -219,11 +234,10 @@ final class ResentRecordSearch {
         resends.isEmpty() ? tail.to() : tail.from(),
         done,
         () -> {
-          Set<Long> resent = new HashSet<>();
           resends.forEach(
-              (contents, ids) ->
+              (contents, numbers) ->
                   equal.getOrDefault(contents, List.of()).reversed().stream()
-                      .limit(ids.size())
+                      .limit(numbers.size())
                       .forEach(resent::add));
           done.ok(resent);
         });

@@ -1,6 +1,5 @@
 package dev.keel.client.internal.admin;
 
-import dev.keel.client.ReadRecord;
 import dev.keel.client.internal.session.ClientSession;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.Batch;
@@ -11,7 +10,7 @@ import java.util.function.BiConsumer;
 
 /** Reads an orphaned tail's batches to its end, and passes over damage. */
 record TailReader(
-    ClientSession session, OrphanedTail tail, BiConsumer<Batch, List<ReadRecord>> each) {
+    ClientSession session, OrphanedTail tail, BiConsumer<Batch, List<TracedRecord>> each) {
 
   /** {@code failed} gets only a failure, and otherwise {@code next} runs. */
   void read(long from, Callback<?> failed, Runnable next) {
@@ -24,7 +23,7 @@ record TailReader(
         failed.delegateFailure(
             read -> {
               for (Batch batch : read.batches()) {
-                each.accept(batch, ClusterAdmin.unpack(tail, List.of(batch), batch.position()));
+                each.accept(batch, TracedRecord.allIn(batch, tail));
               }
               read(
                   read.batches().isEmpty() ? from + 1 : read.batches().getLast().end(),

@@ -1,10 +1,10 @@
 package dev.keel.client.internal.admin;
 
-import dev.keel.client.ReadRecord;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.LastNamedBatch;
 import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.RecordOrigin;
 import dev.keel.protocol.topic.OrphanedTail;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,14 +25,18 @@ final class TailSummary {
     this.tail = tail;
   }
 
-  void add(Batch batch, List<ReadRecord> records) {
+  void add(Batch batch, List<TracedRecord> records) {
     timestamps.accept(batch.timestampMillis());
-    firstSequences.putIfAbsent(batch.sender(), batch.sequenceBounds()[0]);
-    lastSequences.put(batch.sender(), batch.lastSequence());
+
     if (batch.isNamed()) {
       named.put(batch.sender(), LastNamedBatch.of(batch));
     }
-    records.forEach(record -> keyHashes.accept(KeyRange.hash(record.key())));
+    for (TracedRecord traced : records) {
+      RecordOrigin origin = traced.origin();
+      firstSequences.merge(origin.producer(), origin.sequence(), Math::min);
+      lastSequences.merge(origin.producer(), origin.sequence(), Math::max);
+      keyHashes.accept(KeyRange.hash(traced.record().key()));
+    }
   }
 
   boolean mayShareRecordsWith(TailSummary other) {

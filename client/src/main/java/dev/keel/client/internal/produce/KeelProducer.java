@@ -8,8 +8,10 @@ import dev.keel.client.Receipt;
 import dev.keel.client.internal.session.ClientSession;
 import dev.keel.common.Done;
 import dev.keel.common.NewRecord;
+import dev.keel.protocol.segment.RecordOrigin;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Producer}: it hands each call from the application thread to a {@link
@@ -39,8 +41,14 @@ public final class KeelProducer implements Producer {
 
   @Override
   public CompletableFuture<Receipt> send(String topic, NewRecord record) {
+    return send(topic, record, null);
+  }
+
+  /** Only a record that is republished has an origin. */
+  public CompletableFuture<Receipt> send(
+      String topic, NewRecord record, @Nullable RecordOrigin origin) {
     requireNonNull(topic);
-    PendingRecord outgoing = new PendingRecord(record);
+    PendingRecord outgoing = new PendingRecord(record, origin);
     boolean fits = bufferedBytes.getAndAdd(outgoing.memoryBytes()) < bufferBytes;
     session.execute(outgoing.future, () -> recordAccumulator.add(topic, outgoing, fits));
     return outgoing.future;

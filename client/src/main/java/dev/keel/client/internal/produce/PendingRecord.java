@@ -7,6 +7,7 @@ import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.record.RecordPacker;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.NameClaim;
+import dev.keel.protocol.segment.RecordOrigin;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,7 @@ final class PendingRecord {
   private static final long NEVER_TRIED = Long.MAX_VALUE;
 
   final NewRecord record;
+  final @Nullable RecordOrigin origin;
   final long size;
   final long keyHash;
   final CompletableFuture<Receipt> future = new CompletableFuture<>();
@@ -46,7 +48,8 @@ final class PendingRecord {
   /** Whether it has been acknowledged. Only a {@link NamedSequence} keeps this. */
   boolean stored;
 
-  PendingRecord(NewRecord record) {
+  PendingRecord(NewRecord record, @Nullable RecordOrigin origin) {
+    this.origin = origin;
     this.record = record;
     this.size = RecordPacker.sizeOf(record);
     this.keyHash = KeyRange.hash(record.key());

@@ -163,7 +163,7 @@ final class ProducePipeline {
     RecordPacker packer = new RecordPacker(bytes);
     long[] sequences = new long[records.size()];
     for (int i = 0; i < sequences.length; i++) {
-      packer.add(records.get(i).record);
+      packer.add(records.get(i).record, records.get(i).origin);
       sequences[i] = records.get(i).sequence;
     }
     return new Produce(

@@ -65,9 +65,10 @@ class TailsAtASecondRecoveryTest {
         .await(cluster.admin().listOrphans(TOPIC))
         .forEach(tail -> cluster.await(cluster.admin().discardOrphans(tail)));
     List<SimBroker> second = replicas();
-    second.forEach(broker -> broker.machine().cutPower());
+    vnode.lose(second.subList(0, 2));
     holders.getLast().start();
-    vnode.awaitLost(second);
+    cluster.runFor(Duration.ofSeconds(30));
+    vnode.lose(second);
     holders.getLast().restart();
 
     vnode.recover();

@@ -1,30 +1,28 @@
-package dev.keel.lab.cluster.scenario.disks;
+package dev.keel.lab.cluster.scenario.recovery;
 
-import static dev.keel.lab.cluster.scenario.disks.LateRollback.TOPIC;
+import static dev.keel.lab.cluster.scenario.recovery.GivenUpHistory.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.cli.records.Republisher;
 import dev.keel.client.Producer;
 import dev.keel.client.ProducerOptions;
 import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.topic.OrphanedTail;
-import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A late rollback takes back a record, and a second one takes back its resend. */
+/** A recovery gives up a record, and a second one its resend. */
 class ResendInAnotherTailTest {
-  private final LateRollback rollback = new LateRollback(3);
-  private final SimCluster cluster = rollback.cluster;
+  private final GivenUpHistory history = new GivenUpHistory(3);
+  private final SimCluster cluster = history.cluster;
 
   ResendInAnotherTailTest() {
-    cluster.createTopic(TOPIC);
+    history.createTopic();
     send(0, "kept");
   }
 
@@ -69,6 +67,17 @@ class ResendInAnotherTailTest {
   }
 
   @Test
+  void aRepeatStoresNothingAgain() {
+    orphan(1, "equal", "other", "equal");
+    orphan(3, "equal", "equal");
+
+    republish(tails());
+    republish(tails());
+
+    assertThat(records()).containsExactly("kept", "equal", "other", "equal", "equal");
+  }
+
+  @Test
   void aResendThatIsAlsoInTheTopicCountsOnce() {
     orphan(1, "equal", "equal");
     orphan(2, "equal");
@@ -89,29 +98,27 @@ class ResendInAnotherTailTest {
     assertThat(records()).containsExactly("kept", "first", "last");
   }
 
-  /** The holder of the first tail stays away, and a new broker is the second rollback's witness. */
+  /** The holders of the first tail stay away, and new brokers take their places. */
   @Test
-  @ExpectedToFail(bug = 320, with = "the copies")
   void aTailThatIsListedOnlyAfterTheCommandStoresNothingAgain() {
-    rollback.takeBack(() -> send(1, "resent"));
-    SimBroker newcomer = cluster.addBroker();
+    List<SimBroker> away = history.takeBack(() -> send(1, "resent"));
+    away.forEach(each -> cluster.addBroker());
     cluster.runFor(Duration.ofMinutes(1));
-    rollback.takeBack(newcomer, () -> send(1, "resent"));
-    newcomer.start();
-    OrphanedTail second = rollback.awaitTail();
-    cluster.runFor(Duration.ofMinutes(1));
-    republish(List.of(second));
-    cluster.await(cluster.admin().discardOrphans(second));
+    orphan(1, "resent");
+    republish(history.tails());
+    cluster
+        .await(cluster.admin().listOrphans(TOPIC))
+        .forEach(tail -> cluster.await(cluster.admin().discardOrphans(tail)));
 
-    rollback.witness.start();
-    republish(List.of(rollback.awaitTail()));
+    away.forEach(SimBroker::start);
+    republish(history.tails());
 
     assertThat(records()).as("the copies").containsExactly("kept", "resent");
   }
 
   private void orphan(long sequence, String... values) {
-    rollback.takeBackAndCatch(() -> send(sequence, values), () -> {});
-    rollback.awaitRepair();
+    history.takeBack(() -> send(sequence, values));
+    history.bringBackWitnesses();
   }
 
   private void send(long sequence, String... values) {
@@ -120,26 +127,17 @@ class ResendInAnotherTailTest {
   }
 
   private List<OrphanedTail> tails() {
-    List<OrphanedTail> tails = cluster.await(cluster.admin().listOrphans(TOPIC));
+    List<OrphanedTail> tails = history.tails();
     assertThat(tails).hasSize(2);
-    return tails.stream().sorted(Comparator.comparingLong(OrphanedTail::from)).toList();
+    return tails;
   }
 
   private Map<OrphanedTail, Set<Long>> plan(List<OrphanedTail> tails) {
     return cluster.await(cluster.admin().findResent(tails, false));
   }
 
-  /** As the command does. */
   private void republish(List<OrphanedTail> tails) {
-    Map<OrphanedTail, Set<Long>> resent = plan(tails);
-    for (OrphanedTail tail : tails) {
-      List<String> values =
-          IntStream.range(0, (int) tail.records())
-              .filter(i -> !resent.getOrDefault(tail, Set.of()).contains(tail.from() + i))
-              .mapToObj(rollback.recordsOf(tail)::get)
-              .toList();
-      values.forEach(value -> cluster.publish(TOPIC, value));
-    }
+    new Republisher(cluster.client(), cluster::await).republish(tails, false);
   }
 
   private List<String> records() {
