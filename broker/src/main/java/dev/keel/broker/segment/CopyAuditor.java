@@ -332,12 +332,10 @@ public final class CopyAuditor {
   }
 
   private void discardUnneeded(List<Asked> batch, Set<TopicId> unknown) {
-    Set<SegmentId> undecided = new HashSet<>();
+
     auditing.forEach(
         (segment, end) -> {
-          if (unknown.contains(segment.topic())) {
-            undecided.add(segment);
-          } else if (store.end(segment) == end) {
+          if (!unknown.contains(segment.topic()) && store.end(segment) == end) {
             writers.abandon(segment);
             Mark.AUDIT_DISCARDS_A_COPY.reach();
             store.discard(segment);
@@ -346,7 +344,7 @@ public final class CopyAuditor {
     store.afterFlush(
         () -> {
           for (Asked each : batch) {
-            if (undecided.contains(each.segment())) {
+            if (unknown.contains(each.segment().topic())) {
               each.done()
                   .refuse(ErrorCode.UNAVAILABLE, "A vnode that may need the copy is silent.");
             } else {

@@ -1,5 +1,6 @@
 package dev.keel.broker.segment;
 
+import dev.keel.protocol.cluster.RecoveryFence;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.SegmentDescriptor;
 import dev.keel.protocol.topic.TailMark;
@@ -11,8 +12,8 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /**
- * Corrects, by an audit's answers, the descriptors that a late rollback has taken back. A recovery
- * would otherwise take them for changes that only this broker had heard of.
+ * Corrects, by an audit's answers, the descriptors of a history that an operator has given up. A
+ * recovery would otherwise take them for changes that only this broker had heard of.
  */
 final class DescriptorCorrection {
   private final SegmentStore store;
@@ -70,7 +71,8 @@ final class DescriptorCorrection {
   private static boolean isOfAnotherHistory(SegmentDescriptor stored, CurrentSettings current) {
     return stored.term().isAfter(current.term())
         || stored.settingsVersion() > current.version()
-        || (stored.settingsVersion() == current.version()
-            && !stored.settings().equals(current.settings()));
+        || (!stored.settings().equals(current.settings())
+            && (stored.settingsVersion() == current.version()
+                || RecoveryFence.hasJumped(stored.settingsVersion(), current.version())));
   }
 }

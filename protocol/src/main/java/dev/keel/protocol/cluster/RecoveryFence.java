@@ -22,6 +22,11 @@ public record RecoveryFence(int count, List<DiskId> disks) {
     return count * COUNTER_SPAN;
   }
 
+  /** Whether an operator accepted a loss between two values of one counter. */
+  public static boolean hasJumped(long from, long to) {
+    return to / COUNTER_SPAN > from / COUNTER_SPAN;
+  }
+
   public RecoveryFence next(List<DiskId> lost) {
     return new RecoveryFence(
         count + 1, Stream.concat(disks.stream(), lost.stream()).distinct().toList());

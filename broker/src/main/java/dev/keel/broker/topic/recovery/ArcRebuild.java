@@ -190,8 +190,8 @@ public final class ArcRebuild {
   }
 
   /**
-   * A broker's word of a deletion may be of a history that a rollback took back, and terms cannot
-   * always tell. So that word alone destroys no record.
+   * A broker's word of a deletion may be of a history that an operator gave up, with no later copy
+   * left to show that. So that word alone destroys no record.
    */
   private boolean mayBeDropped(TopicCopies copies) {
     return isBeingDeleted(copies)

@@ -11,14 +11,13 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows a topic's predecessors back from its latest segments. After a late rollback the copies
- * are of two histories, and Raft has kept the one with the later term. A segment is bypassed if it
- * is not on the way back: it was sealed empty, or it is of the other history.
+ * Follows a topic's predecessors back from its latest segments. A segment is bypassed if it is not
+ * on the way back: it was sealed empty, or an operator has given up the entry that opened it.
+ * Numbers jump ahead then, so they order all segments.
  */
 final class Lineage {
   private static final long NO_PREDECESSOR = 0;
 
-  private final TopicCopies copies;
   private final Set<Long> bypassed = new HashSet<>();
 
   /** What the latest successor of each segment says of it. */
@@ -29,10 +28,6 @@ final class Lineage {
 
   /** For each key that a visited segment has, the number of the next on the way back. */
   private StepFunction expected = StepFunction.NONE;
-
-  Lineage(TopicCopies copies) {
-    this.copies = copies;
-  }
 
   /** Must be called in the order of {@link TopicCopies#latestFirst}. */
   void visit(SegmentCopies found) {
@@ -65,13 +60,6 @@ final class Lineage {
   private boolean isOffTheWay(long number, KeyRange keys) {
     return !named.containsKey(number)
         && KeySet.of(keys).select(expected).present().stream()
-            .anyMatch(step -> step.value() < number || isAwaitedBefore(step.value(), number));
-  }
-
-  /** In one history a segment with a higher number has been visited already. */
-  private boolean isAwaitedBefore(long awaited, long number) {
-    SegmentCopies other = copies.segments().get(awaited);
-    SegmentCopies own = copies.segments().get(number);
-    return other != null && own != null && own.isLaterThan(other);
+            .anyMatch(step -> step.value() < number);
   }
 }

@@ -57,7 +57,7 @@ final class SegmentChain {
   private final TopicCopies copies;
   private final Map<Long, SealedSegment> known = new HashMap<>();
 
-  private final Lineage lineage;
+  private final Lineage lineage = new Lineage();
 
   /** The keys of every segment that anything mentions, by number. */
   private final NavigableMap<Long, KeyRange> keys = new TreeMap<>();
@@ -80,7 +80,7 @@ final class SegmentChain {
   SegmentChain(Topic topic, TopicCopies copies) {
     this.topic = topic;
     this.copies = copies;
-    this.lineage = new Lineage(copies);
+
     topic
         .ranges()
         .forEach(
@@ -173,7 +173,7 @@ final class SegmentChain {
     return tails(found.segment().id(), start, found.reachingBeyond(start));
   }
 
-  /** The word of its deletion may be of a history that a rollback took back. */
+  /** The word of its deletion may be of a history that an operator gave up. */
   private static List<Finding> leftOfDeleted(@Nullable SegmentCopies found) {
     if (found == null) {
       return List.of();

@@ -18,10 +18,6 @@ import java.util.stream.Stream;
 
 /** The fenced copies of one segment. They are prefixes of one sequence. */
 final class SegmentCopies {
-  /** Numbers order the segments of one history, and terms those of two. */
-  static final Comparator<SegmentCopies> EARLIEST_FIRST =
-      Comparator.comparingLong((SegmentCopies each) -> each.descriptor.openedIn().value())
-          .thenComparingLong(SegmentCopies::number);
 
   private record Copy(DiskId holder, CopySummary intact, long held, long tailFrom) {}
 
@@ -70,10 +66,6 @@ final class SegmentCopies {
 
   long number() {
     return segment().id().number();
-  }
-
-  boolean isLaterThan(SegmentCopies other) {
-    return EARLIEST_FIRST.compare(this, other) > 0;
   }
 
   boolean hasRecords() {

@@ -9,7 +9,7 @@ import dev.keel.protocol.topic.SegmentDescriptor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells what the survivor has missed of a topic from what a late rollback has taken back. Only an
+ * Tells what the survivor has missed of a topic from what an operator had given up before. Only an
  * established leader proposes commands, so the survivor has all that was committed before the term
  * of its last one. Any news in a descriptor of an earlier term is of another history.
  *
@@ -31,6 +31,10 @@ record SurvivorHistory(@Nullable Topic topic, Term lastTerm) {
   /** Whether the topic outlived a deletion of this term. */
   boolean outlived(Term deletedIn) {
     return topic != null && lastTerm.isAfter(deletedIn);
+  }
+
+  long nextNumber() {
+    return topic == null ? 0 : topic.nextNumber();
   }
 
   boolean has(SegmentId segment) {

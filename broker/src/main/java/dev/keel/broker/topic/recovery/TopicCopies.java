@@ -3,6 +3,7 @@ package dev.keel.broker.topic.recovery;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.RecoveryFence;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Segment;
@@ -23,7 +24,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +41,7 @@ final class TopicCopies {
   private final List<DiskId> absent;
   private final SurvivorHistory survivor;
   private final NavigableMap<Long, SegmentCopies> segments = new TreeMap<>();
-  private final Set<SegmentCopies> latestFirst =
-      new TreeSet<>(SegmentCopies.EARLIEST_FIRST.reversed());
+
   private final Map<Long, SegmentCopies> takenBack = new TreeMap<>();
   private final Set<Long> deleted = new HashSet<>();
   private final Map<KeyRange, SegmentCopies> lastByKeys = new LinkedHashMap<>();
@@ -56,7 +55,6 @@ final class TopicCopies {
   private long lowestKept;
   private @Nullable Term deletedIn;
   private Term lastOpenedIn = Term.NONE;
-  private boolean hasTwoHistories;
 
   /** The {@code absent} disks are lost, but may yet return with copies. */
   TopicCopies(TopicId topic, Set<DiskId> asked, List<DiskId> absent, SurvivorHistory survivor) {
@@ -95,7 +93,7 @@ final class TopicCopies {
     TailMark tail = descriptor.tail();
     if (survivor.excludes(descriptor)
         || (tail != null && tail.neverOpened() && !survivor.has(segment.id()))) {
-      hasTwoHistories = true;
+
       takenBack
           .computeIfAbsent(segment.id().number(), unused -> new SegmentCopies(descriptor))
           .add(holder, copy);
@@ -106,8 +104,7 @@ final class TopicCopies {
     SegmentCopies found =
         segments.computeIfAbsent(segment.id().number(), unused -> new SegmentCopies(descriptor));
     found.add(holder, copy);
-    latestFirst.add(found);
-    hasTwoHistories |= isOutOfOrder(found);
+
     if (descriptor.openedIn().isAfter(lastOpenedIn)) {
       lastOpenedIn = descriptor.openedIn();
     }
@@ -126,14 +123,6 @@ final class TopicCopies {
     lastTimestampMillis = Math.max(lastTimestampMillis, found.lastTimestampMillis());
   }
 
-  /** In one history, terms rise with numbers. */
-  private boolean isOutOfOrder(SegmentCopies found) {
-    var lower = segments.lowerEntry(found.number());
-    var higher = segments.higherEntry(found.number());
-    return (lower != null && lower.getValue().isLaterThan(found))
-        || (higher != null && found.isLaterThan(higher.getValue()));
-  }
-
   TopicId topic() {
     return topic;
   }
@@ -149,7 +138,7 @@ final class TopicCopies {
   }
 
   Collection<SegmentCopies> latestFirst() {
-    return latestFirst;
+    return segments.descendingMap().values();
   }
 
   boolean wasAsked(DiskId disk) {
@@ -161,23 +150,29 @@ final class TopicCopies {
   }
 
   /**
-   * A broker deletes only on a committed entry, so the word of one is enough. But that of another
-   * history says nothing of this one's numbers, so then a segment with records is kept. So it is if
-   * no copy shows the segments that the expiry left.
+   * A broker deletes only on a committed entry, so the word of one is enough. But an operator may
+   * since have given that entry up. So a segment with records is kept if the numbers have jumped
+   * since, or no copy shows the segments that the expiry left. Retention deletes it again if it is
+   * due.
    */
   boolean wasDeleted(long segment) {
     SegmentCopies found = segments.get(segment);
     boolean hasRecords = found != null && found.hasRecords();
     return (segment < lowestKept || deleted.contains(segment))
-        && !(hasRecords && (hasTwoHistories || segments.lastKey() < lowestKept));
+        && !(hasRecords
+            && (hasJumpedSince(Math.max(segment, lowestKept)) || segments.lastKey() < lowestKept));
   }
 
-  /** Not if the topic went on in a later term: a rollback or a recovery has undone the deletion. */
+  private boolean hasJumpedSince(long number) {
+    return RecoveryFence.hasJumped(number, Math.max(segments.lastKey(), survivor.nextNumber()));
+  }
+
+  /** Not if the topic went on in a later term: an operator has given the deletion up. */
   boolean wasTopicDeleted() {
     return deletedIn != null && !lastOpenedIn.isAfter(deletedIn) && !survivor.outlived(deletedIn);
   }
 
-  /** Of two topics of one name, that of the history which Raft kept has the later. */
+  /** Of two topics of one name, one that was given up has the earlier. */
   Term lastOpenedIn() {
     return lastOpenedIn;
   }
@@ -199,7 +194,7 @@ final class TopicCopies {
         later -> later.number() > number && later.segment().keys().overlaps(segment.keys());
     if (lastOfEachRange().stream().anyMatch(follows)) {
       for (SegmentCopies later : segments.tailMap(number, false).values()) {
-        if (follows.test(later) && later.isLaterThan(found)) {
+        if (follows.test(later)) {
           return later;
         }
       }

@@ -170,7 +170,9 @@ public final class NeededCopies {
           topic.id(), new CurrentSettings(topic.settings(), topic.settingsVersion(), topic.term()));
     }
     SealedSegment sealed = topics.sealed(id);
-    if (topic == null ? tail != null : !topic.hasEverOpened(id)) {
+    if (topic == null
+        ? tail != null
+        : !topic.hasEverOpened(id) || (tail != null && wasLeftOutByRecovery(topic, id))) {
       marks.put(id, new TailMark(0, true));
     } else if (tail != null) {
       marks.put(id, new TailMark(sealed == null ? tail.from() : sealed.end(), false));
@@ -186,6 +188,12 @@ public final class NeededCopies {
    */
   private boolean mayBeUnknown(Topic topic, SegmentId id) {
     return !topic.hasEverOpened(id) || id.number() < topics.counterFloor();
+  }
+
+  private boolean wasLeftOutByRecovery(Topic topic, SegmentId id) {
+    return id.number() < topics.counterFloor()
+        && topics.sealed(id) == null
+        && topic.gaps().of(id) == null;
   }
 
   /** A replica that lacks a copy is given the task of completing it. */

@@ -17,6 +17,7 @@ import dev.keel.broker.topic.state.TopicStateMachine;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.RecoveryFence;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.keys.KeyRange;
@@ -33,7 +34,6 @@ import dev.keel.protocol.topic.TailMark;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.DataRequest.FenceTopic;
-import dev.keel.simulator.testing.ExpectedToFail;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -203,48 +203,26 @@ class SegmentChainTest {
 
   @ParameterizedTest(name = "from number {0}")
   @ValueSource(longs = {10, 90})
-  void segmentsThatARollbackTookBackAreTails(long first) {
+  void segmentsThatAnOperatorGaveUpAreTails(long first) {
     found(1, 0, null, 10, 6, 6);
     found(first, 10, before(1, 0, 10), 12);
     found(first + 1, 12, before(first, 10, 12), 14);
     term = new Term(200);
-    found(50, 1000, before(1, 0, 6), 1003, 1003);
+    found(RecoveryFence.COUNTER_SPAN, 1000, before(1, 0, 6), 1003, 1003);
 
-    assertRebuiltAs(tuple(1L, 6L), tuple(50L, 1003L));
+    assertRebuiltAs(tuple(1L, 6L), tuple(RecoveryFence.COUNTER_SPAN, 1003L));
     assertThat(topics.tails().all())
         .extracting(PossibleTail::from)
         .containsExactlyInAnyOrder(6L, 10L, 12L);
   }
 
-  @ParameterizedTest(name = "from number {0}")
-  @ValueSource(longs = {10, 90})
-  void soAreThoseOfASecondHistoryThatLostToTheFirst(long second) {
-    found(1, 0, null, 10, 10);
-    found(50, 10, before(1, 0, 10), 12, 12);
-    term = new Term(200);
-    found(second, 1000, before(1, 0, 6), 1003, 1003);
-    found(second + 1, 1003, before(second, 1000, 1003), 1004, 1004);
-    term = new Term(900);
-    found(100, 12, before(50, 10, 12), 15, 15);
-
-    assertRebuiltAs(tuple(1L, 10L), tuple(50L, 12L), tuple(100L, 15L));
-  }
-
-  @ParameterizedTest(name = "from number {0}")
-  @ValueSource(longs = {10, 90})
-  @ExpectedToFail(bug = 312, with = "[segments]")
-  void soAreThoseOfASurvivorThatNeverHeardOfTheRollback(long live) {
-    survivorMissedARollback(live);
-
-    assertRebuiltAs(tuple(1L, 6L), tuple(live, 1003L));
-  }
-
   @Test
-  void whatSuchASurvivorLeavesOutIsATail() {
-    survivorMissedARollback(10);
+  void anExpiryFromBeforeAJumpOfTheNumbersDropsNoRecord() {
+    found(1, 0, null, 8, 8);
+    found(RecoveryFence.COUNTER_SPAN, 1000, before(1, 0, 8), 1003, 1003);
+    copies.add(DISKS.get(2), new FenceTopic.Copies(List.of(), List.of(), 50, null, false));
 
-    assertRebuiltAs(tuple(1L, 10L), tuple(50L, 12L), tuple(51L, 14L));
-    assertThat(topics.tails().all()).extracting(PossibleTail::from).containsExactly(1000L, 1000L);
+    assertRebuiltAs(tuple(1L, 8L), tuple(RecoveryFence.COUNTER_SPAN, 1003L));
   }
 
   /** Nothing shows that the expiry is of another history. */
@@ -310,17 +288,6 @@ class SegmentChainTest {
         .isEqualTo(20_000);
     assertThat(steps.stream().map(step -> Codec.of(RecoveryStep.class).encode(step).length()))
         .allMatch(bytes -> bytes < MessageSizes.MAX_COMMAND_BYTES);
-  }
-
-  private void survivorMissedARollback(long live) {
-    sealAt(10, 50);
-    sealAt(12);
-    sealAt(14);
-    found(1, 0, null, 10, 6, 6);
-    found(50, 10, before(1, 0, 10), 12);
-    found(51, 12, before(50, 10, 12), 14);
-    term = new Term(200);
-    found(live, 1000, before(1, 0, 6), 1003, 1003);
   }
 
   /** Twice, as after a failover. Each is a segment's number and end. */

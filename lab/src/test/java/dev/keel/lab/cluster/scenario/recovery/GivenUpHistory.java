@@ -7,6 +7,7 @@ import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.topic.OrphanedTail;
@@ -85,10 +86,12 @@ public final class GivenUpHistory {
     cluster.await(recoveries.carryOut(cluster.await(recoveries.plan(vnode))));
   }
 
-  /** One of each group that begins alike, in the order of their positions. */
+  /** One readable tail of those that begin alike, in the order of their positions. */
   public List<OrphanedTail> tails() {
+    ClusterView view = cluster.await(cluster.admin().freshView());
     Set<Long> beginnings = new HashSet<>();
     return cluster.awaitStatus(status -> !status.orphanedTails().isEmpty()).orphanedTails().stream()
+        .filter(tail -> view.isUp(tail.holder()))
         .filter(tail -> beginnings.add(tail.beginning()))
         .sorted(Comparator.comparingLong(OrphanedTail::from))
         .toList();
