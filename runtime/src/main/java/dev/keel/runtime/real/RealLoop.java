@@ -24,6 +24,9 @@ final class RealLoop implements Loop {
   /** Tasks that defer each other for longer than this go on after a look at the sockets. */
   private static final int DEFERRED_ROUNDS_PER_TURN = 64;
 
+  /** Zero but in a test that runs brokers on old directories, at the time when those were made. */
+  private static final long CLOCK_OFFSET_MILLIS = Long.getLong("keel.clockOffsetMillis", 0);
+
   private final FatalErrorLatch fatalErrorLatch;
   private final boolean ioThread;
   private final HostObserver observer;
@@ -93,7 +96,7 @@ final class RealLoop implements Loop {
 
   @Override
   public long wallMillis() {
-    return System.currentTimeMillis();
+    return System.currentTimeMillis() + CLOCK_OFFSET_MILLIS;
   }
 
   @Override

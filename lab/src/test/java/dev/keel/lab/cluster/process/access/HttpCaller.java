@@ -16,23 +16,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes calls such as {@code PUT /v1/topics/t}. In a body, a single quote stands for a double one.
  */
-record HttpCaller(String address, @Nullable String secret) {
+public record HttpCaller(String address, @Nullable String secret) {
   private static final JsonMapper JSON = new JsonMapper();
   private static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   /** A member of a group, with its fencing token. */
-  record Joined(String group, String id, long term, long generation) {
-    String path() {
+  public record Joined(String group, String id, long term, long generation) {
+    public String path() {
       return "/v1/groups/" + group + "/members/" + id;
     }
 
-    String body(String moreFields) {
+    public String body(String moreFields) {
       return "{'term': %d, 'generation': %d, %s}".formatted(term, generation, moreFields);
     }
   }
 
-  HttpResponse<String> send(String call, String body) {
+  public HttpResponse<String> send(String call, String body) {
     String[] parts = call.split(" ", 2);
     var request =
         HttpRequest.newBuilder(URI.create("http://" + address + parts[1]))
@@ -44,14 +44,14 @@ record HttpCaller(String address, @Nullable String secret) {
     return Unchecked.get(() -> HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString()));
   }
 
-  JsonNode ok(String call, String body) {
+  public JsonNode ok(String call, String body) {
     HttpResponse<String> response = send(call, body);
     assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
     return jsonOf(response);
   }
 
   /** Null for success. */
-  @Nullable ErrorCode codeOf(String call, String body) {
+  public @Nullable ErrorCode codeOf(String call, String body) {
     HttpResponse<String> response = send(call, body);
     return response.statusCode() < 400
         ? null
@@ -64,7 +64,7 @@ record HttpCaller(String address, @Nullable String secret) {
         "{'records': [{'key': 'k', 'value': '" + value + "'}]}");
   }
 
-  Joined join(String group, String... topics) {
+  public Joined join(String group, String... topics) {
     JsonNode joined =
         ok(
             "POST /v1/groups/" + group + "/members",
