@@ -103,6 +103,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Port checks](ports-are-checked-first.md): ports are checked before a data directory is claimed.
 - [The console](console.md): static files on the HTTP API, with history from the time index and searches that each vnode answers.
 - [Logs and metrics](logs-and-metrics.md): state is read when scraped, lag is sampled, and an operator's trial.
+- [True lag](true-lag.md): counting by scans, groups' states, and which groups the metrics name.
 
 ## Performance
 

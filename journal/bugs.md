@@ -337,6 +337,9 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [336](bugs/336-moved-broker-gets-no-map.md) | The fix of 318 kept the map from a moved broker, so one lost disk stopped the cluster | **open** |
 | [337](bugs/337-deleted-topic-returns-at-a-second-recovery.md) | After the fix of 326, a deleted topic could return at a second recovery | fixed |
 | [338](bugs/338-copy-takes-the-map-of-a-missed-half.md) | The fix of 336 let a restored copy take the map of a missed half | fixed |
+| [400](bugs/400-stopped-group-has-no-lag.md) | A group that missing records had stopped had a lag of 0 | fixed |
+| [401](bugs/401-lag-of-a-hot-key.md) | The lag of a hot key was an eighth of the truth | fixed |
+| [402](bugs/402-abandoned-groups-hide-a-stalled-one.md) | Abandoned groups hid a stalled one from the alerts | fixed |
 
 ## Before the numbered list
 

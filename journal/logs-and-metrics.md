@@ -9,7 +9,7 @@
 - **State is read when it is scraped**, one vnode in each turn, and not on a timer. So no simulated broker does any more: `simulate --seed 1 --runs 8` gave `trace_hash` f82b2f9fd15cde31 with the change and without it,
   just before it landed as 33b69032.
 - **Lag is sampled**, for 500 groups a scrape, and only the ten worst are shown. A series for each of 60,000 groups would cost Prometheus more than all else, and each measurement is a ReadIndex round and a request to each writer.
-  The price is a delay in finding a lagging group, on a broker with thousands.
+  The price is a delay in finding a lagging group, on a broker with thousands. Superseded by [true lag](true-lag.md).
 - **A storm is summed up in the log's appender, by format string.** So the code that logs keeps no timer and no count, and every line of Keel and its libraries is covered. The log is written synchronously,
   since a broker halts straight after its most important line.
 

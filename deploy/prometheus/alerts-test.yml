@@ -114,6 +114,43 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'keel_group_lag_seconds{group="billing",job="keel"}', values: 1+0x20 60+60x19}
+      - {series: 'keel_group_state{group="billing",job="keel",state="stalled"}', values: 0+0x20 1+0x19}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing",alertname!="KeelGroupLagging"})
+        eval_time: 40m
+        exp_samples: [{labels: '{alertname="KeelGroupStalled"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'keel_group_state{group="billing",job="keel",state="stopped"}', values: 0+0x20 1+0x19}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{alertname="KeelGroupStopped"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'keel_group_state{group="billing",job="keel",state="unknown"}', values: 0+0x20 1+0x19}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{alertname="KeelGroupLagUnknown"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'keel_groups_unnamed{job="keel",state="stalled"}', values: 0+0x20 500+0x19}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{alertname="KeelGroupsUnnamed"}', value: 1}]
+
+  - interval: 1m
+    input_series:
       - {series: 'keel_request_duration_seconds_bucket{request="produce",le="0.25",job="keel"}', values: 0+60x20 1200+0x19}
       - {series: 'keel_request_duration_seconds_bucket{request="produce",le="1",job="keel"}', values: 0+60x40}
       - {series: 'keel_request_duration_seconds_bucket{request="produce",le="+Inf",job="keel"}', values: 0+60x40}

@@ -131,10 +131,57 @@ groups:
         annotations:
           summary: 'Group {{ $labels.group }} is {{ $value | humanizeDuration }} behind.'
           description: >-
-            Run `keel group describe GROUP`. With no members, its consumers have stopped or have expired: start them, or
-            delete a group that is no longer used. If the committed cursor stands still, a member is stuck on a record.
-            If it moves, add members, and the topic's ranges split to give them work. Act before the topic's retention
-            overtakes the group.
+            Run `keel group describe {{ $labels.group }}`, which shows the lag in each topic, and how many members read
+            it. A topic that none reads any longer still counts: start a member for it, or silence this alert alone.
+            If the group is moving but too slow, add members or handlers. That cannot help where a few keys have most
+            of the records, or records have no key, since each key is handled in order: use more keys, or a faster
+            handler. Act before the topic's retention overtakes the group.
+
+      - alert: KeelGroupStalled
+        expr: >-
+          max by (job, group) (max_over_time(keel_group_lag_seconds[1m])) > 60
+          and max by (job, group) (max_over_time(keel_group_state{state=~"stalled|no_members"}[1m])) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Group {{ $labels.group }} stands still, and is {{ $value | humanizeDuration }} behind.'
+          description: >-
+            Run `keel group describe {{ $labels.group }}`. With no members, its consumers have stopped or have expired:
+            start them, or delete a group that is no longer used. With members, one of them is stuck on a record, or
+            does not commit: read the consumers' logs. More members do not help.
+
+      - alert: KeelGroupStopped
+        expr: max by (job, group) (max_over_time(keel_group_state{state="stopped"}[1m])) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: 'Group {{ $labels.group }} cannot go on: records that it had not read have expired, or may be lost.'
+          description: >-
+            `keel group describe {{ $labels.group }}` names the topic. To go on without those records, run `keel group
+            skip {{ $labels.group }}`, and start any member that has stopped. If it says that a restore has taken back
+            the group's cursor, delete the group, and start its members from the time of the backup. Delete a group
+            that is no longer used.
+
+      - alert: KeelGroupLagUnknown
+        expr: max by (job, group) (max_over_time(keel_group_state{state="unknown"}[1m])) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The lag of group {{ $labels.group }} cannot be measured.'
+          description: >-
+            One of its topics does not answer, so its members probably cannot read that either. `keel group lag --state
+            unknown` names the topic, and `keel cluster status` says which brokers to start.
+
+      - alert: KeelGroupsUnnamed
+        expr: sum by (job, state) (max_over_time(keel_groups_unnamed[1m])) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value }} more groups are in the state {{ $labels.state }} than have alerts of their own.'
+          description: >-
+            A broker names only so many groups in each state. List them all with `keel group lag --state
+            {{ $labels.state }} --max 500`, or in the console. Look for what they share, such as a topic or a
+            database, and delete the groups that are no longer used.
 
       - alert: KeelSlowProduce
         expr: histogram_quantile(0.99, rate(keel_request_duration_seconds_bucket{request="produce"}[2m])) > 0.25

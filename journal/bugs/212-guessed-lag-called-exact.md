@@ -6,7 +6,7 @@
 
 **Cause:** such a segment counts by the keys' share of it, as if records were spread evenly, and [105](105-lag-of-keys-with-no-records.md) marked only an unfinished search.
 
-**Fix:** such a count is marked as estimated. It is still a share: an exact one would read the whole segment at every measurement.
+**Fix:** such a count is marked as estimated. [401](401-lag-of-a-hot-key.md) later replaced the share by a scan.
 
 **Test:** `CommittedCursorLimitsTest.aLagIsExactOrIsCalledEstimated`.
 

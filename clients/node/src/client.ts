@@ -1,6 +1,7 @@
 import type { Client as Channel } from "@grpc/grpc-js";
 import { Brokers } from "./brokers.js";
 import { Consumer, type ConsumerOptions } from "./consumer.js";
+import type { TopicLag, TopicSize } from "./descriptions.js";
 import { hasCode, KeelError } from "./errors.js";
 import { Membership } from "./membership.js";
 import { Admin, Keel } from "./methods.js";
@@ -62,6 +63,15 @@ export class Client {
 
   async topics(): Promise<string[]> {
     return (await this.#brokers.call(Admin.ListTopics, {})).names;
+  }
+
+  async topicSize(topic: string): Promise<TopicSize> {
+    return await this.#brokers.call(Admin.MeasureTopic, { name: topic });
+  }
+
+  /** Measures a group's lag in each topic that any of its members has ever read. */
+  async lag(group: string): Promise<TopicLag[]> {
+    return (await this.#brokers.call(Admin.DescribeGroup, { name: group })).topicLags;
   }
 
   producer(topic: string): Producer {

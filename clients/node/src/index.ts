@@ -1,6 +1,7 @@
 /** A client for Keel. It hides terms, generations and the failures of brokers. */
 export { Client, type ClientOptions, type ReadOptions, type TopicSettings } from "./client.js";
 export type { Consumer, ConsumerOptions, PollOptions } from "./consumer.js";
+export type { TopicLag, TopicSize } from "./descriptions.js";
 export { KeelError, type Outcome } from "./errors.js";
 export type { Producer } from "./producer.js";
 export type { Batch, KeelRecord } from "./records.js";

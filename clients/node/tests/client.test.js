@@ -25,6 +25,17 @@ async function firstValueOf(batches) {
   }
 }
 
+test("a group's lag names its topic, and a topic's size counts its newest records", async () => {
+  const { topic } = await topicWith("docked", "sailed");
+  await client.consumer(topic, [topic]);
+
+  const [{ ms, ...lag }] = await client.lag(topic);
+  const size = await client.topicSize(topic);
+
+  assert.deepEqual(lag, { topic, members: 1, records: 2, estimated: false, stopped: false });
+  assert.ok(ms >= 0 && size.bytes > 0 && !size.estimated);
+});
+
 test("a loop that throws leaves the group, and its batch is delivered again", async () => {
   const { topic } = await topicWith("docked");
   const failing = await client.consumer(topic, [topic]);

@@ -2,8 +2,9 @@
 
 from .client import Client
 from .consumer import Consumer
+from .descriptions import TopicLag, TopicSize
 from .errors import KeelError
 from .producer import Producer
 from .records import Batch, Record
 
-__all__ = ["Batch", "Client", "Consumer", "KeelError", "Producer", "Record"]
+__all__ = ["Batch", "Client", "Consumer", "KeelError", "Producer", "Record", "TopicLag", "TopicSize"]

@@ -9,6 +9,7 @@ from . import keel_pb2
 from .access import authorization
 from .brokers import DEFAULT_PAGE_RECORDS, Brokers
 from .consumer import Consumer
+from .descriptions import TopicLag, TopicSize
 from .errors import from_rpc
 from .pace import Pace
 from .producer import Producer
@@ -48,6 +49,18 @@ class Client:
 
     def topics(self) -> list[str]:
         return list(self._brokers.call("Admin.ListTopics", keel_pb2.Empty()).names)
+
+    def topic_size(self, topic: str) -> TopicSize:
+        size = self._brokers.call("Admin.MeasureTopic", keel_pb2.Name(name=topic))
+        return TopicSize(size.bytes, size.estimated)
+
+    def lag(self, group: str) -> list[TopicLag]:
+        """Measures a group's lag in each topic that any of its members has ever read."""
+        found = self._brokers.call("Admin.DescribeGroup", keel_pb2.Name(name=group))
+        return [
+            TopicLag(lag.topic, lag.members, lag.records, lag.ms, lag.estimated, lag.stopped)
+            for lag in found.topic_lags
+        ]
 
     def producer(self, topic: str) -> Producer:
         producer = Producer(self._brokers, topic)

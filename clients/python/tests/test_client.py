@@ -41,6 +41,11 @@ class ScriptedBroker(grpc.GenericRpcHandler):
             code, outcome = self.commit_errors.pop(0).split()
             call.set_trailing_metadata([("keel-code", code), ("keel-outcome", outcome)])
             call.abort(grpc.StatusCode.ABORTED, code)
+        if method == "DescribeGroup":
+            lag = keel_pb2.TopicLag(topic="t", members=1, records=9, ms=6, estimated=True)
+            return keel_pb2.Group(topic_lags=[lag]).SerializeToString()
+        if method == "MeasureTopic":
+            return keel_pb2.TopicSize(bytes=7, estimated=True).SerializeToString()
         if method == "Consume":
             return keel_pb2.Delivery(records=[{}], cursor="after").SerializeToString()
         return b""
@@ -66,6 +71,11 @@ class ClientTest(unittest.TestCase):
         with self.assertRaises(keel.KeelError) as raised:
             call()
         self.assertEqual(f"{raised.exception.code} {raised.exception.outcome}", expected)
+
+    def test_estimates_are_marked(self):
+        client = self.connect()
+        self.assertEqual(client.lag("billing"), [keel.TopicLag("t", 1, 9, 6, True, False)])
+        self.assertEqual(client.topic_size("t"), keel.TopicSize(7, True))
 
     def test_a_commit_that_was_sent_once_can_be_refused(self):
         consumer = self.consumer_with_a_record("INVALID_CURSOR refused")

@@ -20,6 +20,7 @@ import dev.keel.broker.segment.DamageReporter;
 import dev.keel.broker.segment.DataContext;
 import dev.keel.broker.segment.FirstRecordScan;
 import dev.keel.broker.segment.LastRecordScan;
+import dev.keel.broker.segment.RecordCountScan;
 import dev.keel.broker.segment.ReplicaRequestHandler;
 import dev.keel.broker.segment.SegmentWriters;
 import dev.keel.common.Done;
@@ -334,6 +335,7 @@ final class DataPlane implements RpcHandler {
           case DataRequest.ReplicaTask task -> task.id();
           case Seek seek -> seek.segment();
           case DataRequest.GetCopyEnd get -> get.segment();
+          case DataRequest.GetCopySize get -> get.segment();
           case DataRequest.StoreSettings change -> change.id();
           default -> null;
         };
@@ -388,6 +390,10 @@ final class DataPlane implements RpcHandler {
       case Seek seek -> replicaHandler.seek(seek, seek.replyTo(done));
       case DataRequest.FindLastRecords find -> LastRecordScan.run(store, find, find.replyTo(done));
       case DataRequest.FindFirstRecord find -> FirstRecordScan.run(store, find, find.replyTo(done));
+      case DataRequest.CountAhead count -> RecordCountScan.run(store, count, count.replyTo(done));
+      case DataRequest.GetCopySize get ->
+          get.replyTo(done)
+              .ok(new DataRequest.GetCopySize.Size(store.summary(get.segment()).bytes()));
       case DataRequest.ReadClock read ->
           read.replyTo(done).ok(new DataRequest.ReadClock.Time(loop.wallMillis()));
     }

@@ -3,6 +3,7 @@ package dev.keel.client;
 import dev.keel.common.Bytes;
 import dev.keel.common.Done;
 import dev.keel.common.TopicSettings;
+import dev.keel.common.TopicSize;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -13,6 +14,9 @@ public interface Admin {
   CompletableFuture<TopicInfo> createTopic(String topic, TopicSettings settings);
 
   CompletableFuture<TopicInfo> describeTopic(String topic);
+
+  /** Asks every range of the topic, so it costs more than a description. */
+  CompletableFuture<TopicSize> topicSize(String topic);
 
   /**
    * Applies {@code change} to the settings, and again to the new ones if a concurrent change wins.

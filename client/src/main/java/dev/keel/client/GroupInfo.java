@@ -1,16 +1,16 @@
 package dev.keel.client;
 
 import dev.keel.common.Cursor;
+import java.util.List;
 
 /**
  * A consumer group's size, progress and lag.
  *
  * @param committed the committed cursor, from which a reader or another group may start
- * @param lagRecords how many records lie ahead of the committed cursor
+ * @param lagRecords how many records lie ahead of the committed cursor, in all its topics
  * @param lagMillis the age of the oldest of those records
- * @param lagEstimated a range is offline, and may have records that were not counted; or a long
- *     history is still being searched; or the count is a share of a segment whose keys have been
- *     read unevenly
+ * @param lagEstimated whether the lag in any topic is {@linkplain TopicLag#estimated estimated}
+ * @param topicLags the lag in each topic that any of its members has ever read
  */
 public record GroupInfo(
     String name,
@@ -18,4 +18,5 @@ public record GroupInfo(
     Cursor committed,
     long lagRecords,
     long lagMillis,
-    boolean lagEstimated) {}
+    boolean lagEstimated,
+    List<TopicLag> topicLags) {}

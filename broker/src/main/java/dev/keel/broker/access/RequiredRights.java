@@ -124,6 +124,7 @@ final class RequiredRights {
       case TopicRequest.ListOrphans list -> Requirement.of(on(topic, DESCRIBE));
       case TopicRequest.DescribeTopic describe -> Requirement.of(on(topic, DESCRIBE));
       case TopicRequest.MeasureLag measure -> Requirement.of(on(topic, DESCRIBE));
+      case TopicRequest.MeasureSize measure -> Requirement.of(on(topic, DESCRIBE));
       case TopicRequest.MeasureActivity measure -> Requirement.of(on(topic, DESCRIBE));
       case TopicRequest.CountDeletions beforeCreation -> Requirement.of(on(topic, ADMIN));
       case TopicRequest.CreateTopic create -> administer(topic, "create");

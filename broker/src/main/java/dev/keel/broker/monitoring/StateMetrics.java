@@ -21,8 +21,7 @@ public final class StateMetrics {
   private final Gauge underReplicated;
   private final Gauge offlineTopics;
   private final Gauge orphanedTails;
-  final Gauge lagSeconds;
-  final Gauge lagRecords;
+  final GroupMetrics lag;
 
   StateMetrics(MetricFactory metrics) {
     brokers =
@@ -52,13 +51,7 @@ public final class StateMetrics {
     orphanedTails =
         metrics.gauge(
             "orphaned_tails", "Tails, left out by a revival, that may hold acknowledged records.");
-    lagSeconds =
-        metrics.gauge(
-            "group_lag_seconds",
-            "The age of the oldest uncommitted record, for the ten groups here that lag most.",
-            "group");
-    lagRecords =
-        metrics.gauge("group_lag_records", "The uncommitted records of those groups.", "group");
+    lag = new GroupMetrics(metrics);
   }
 
   public void setView(DiskId self, ClusterView view) {

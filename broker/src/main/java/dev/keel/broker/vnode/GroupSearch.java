@@ -22,7 +22,14 @@ record GroupSearch(GroupStateMachine groups, GroupLagSampler lag, BrokerId coord
             .map(group -> hitOf(group, search.query()))
             .toList();
     int unsampled = (int) hits.stream().filter(hit -> hit.lag() == null).count();
-    return new SearchGroups.Hits(search.query().pageOf(hits.stream()), hits.size(), unsampled);
+    List<GroupHit> matches =
+        search.state() == null
+            ? hits
+            : hits.stream()
+                .filter(hit -> hit.lag() != null && hit.lag().state() == search.state())
+                .toList();
+    return new SearchGroups.Hits(
+        search.query().pageOf(matches.stream()), matches.size(), unsampled);
   }
 
   private GroupHit hitOf(Group group, SearchQuery query) {

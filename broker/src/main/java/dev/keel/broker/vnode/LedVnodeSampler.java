@@ -12,8 +12,10 @@ import dev.keel.protocol.wire.VnodeStatus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Reads the state of the vnodes that this broker leads, when it is scraped. */
@@ -46,13 +48,22 @@ final class LedVnodeSampler implements GroupLagSampler.CoordinatedGroups {
   }
 
   @Override
-  public List<MeasureLag> lagRequests(GroupName name) {
+  public Set<VnodeId> vnodes() {
+    return new HashSet<>(led.keySet());
+  }
+
+  @Override
+  public GroupLagSampler.Reading readingOf(GroupName name) {
     VnodeLeader leader = led.get(context.router().ring().ownerOf(name.value()));
-    return leader != null && leader.groups().find(name) instanceof Result.Ok<Group>(var group)
-        ? group.subscribedTopics().stream()
-            .map(each -> new MeasureLag(each.topic(), each.layout().id(), each.committed()))
-            .toList()
-        : List.of();
+    if (leader == null || !(leader.groups().find(name) instanceof Result.Ok<Group>(var group))) {
+      return new GroupLagSampler.Reading(List.of(), Map.of(), 0);
+    }
+    return new GroupLagSampler.Reading(
+        group.subscribedTopics().stream()
+            .map(each -> new MeasureLag(each.topic(), each.layout().id(), each.committed(), name))
+            .toList(),
+        group.subscribersByTopic(),
+        group.members().size());
   }
 
   /** One vnode in each turn, so that a scrape does not delay Raft. */

@@ -8,9 +8,8 @@ import dev.keel.cli.terminal.HumanUnit;
 import dev.keel.cli.terminal.ResultPrinter;
 import dev.keel.cli.terminal.TextTable;
 import dev.keel.client.internal.admin.ClusterStatus;
-import dev.keel.client.internal.admin.GroupStatus;
-import dev.keel.client.internal.admin.SearchPage;
 import dev.keel.common.TopicSettings;
+import dev.keel.common.TopicSize;
 import dev.keel.gateway.json.ClusterJson;
 import dev.keel.gateway.json.ClusterProblem;
 import dev.keel.gateway.json.OrphanedTailJson;
@@ -20,18 +19,12 @@ import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.group.GroupDescription;
-import dev.keel.protocol.group.Member;
-import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.keys.KeySet;
-import dev.keel.protocol.search.GroupHit;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Segment;
-import dev.keel.protocol.topic.Lag;
 import dev.keel.protocol.topic.OfflineRange;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.wire.VnodeStatus;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -39,13 +32,8 @@ import java.util.Objects;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
-/** The cluster, a topic and a group, as a person reads them: some facts, and then a table. */
+/** The cluster and a topic, as a person reads them: some facts, and then a table. */
 final class StatusReports {
-  private static final ClusterProblem NO_MEMBERS =
-      new ClusterProblem(
-          "The group has records to read, and no members.",
-          "Start its consumers. If they are running, they have stalled: the coordinator's log says when each expired.");
-
   private StatusReports() {}
 
   static String cluster(ClusterStatus status) {
@@ -109,7 +97,7 @@ final class StatusReports {
   }
 
   /** These come last, where a long list of brokers does not scroll them away. */
-  private static String problems(List<ClusterProblem> problems) {
+  static String problems(List<ClusterProblem> problems) {
     return problems.isEmpty()
         ? "No problems found."
         : problems.stream()
@@ -128,7 +116,7 @@ final class StatusReports {
     return "\n" + table;
   }
 
-  static String topic(TopicDescription topic, ClusterView view) {
+  static String topic(TopicDescription topic, TopicSize size, ClusterView view) {
     TopicSettings settings = topic.settings();
     TextTable facts =
         new TextTable()
@@ -139,7 +127,7 @@ final class StatusReports {
             .row("Segment size", HumanUnit.BYTES.format(settings.segmentBytes()))
             .row("Segment age", limit(HumanUnit.MILLIS, settings.segmentMillis()))
             .row("Sealed segments", topic.sealedSegments())
-            .row("Sealed size", HumanUnit.BYTES.format(topic.sealedBytes()));
+            .row("Size", marked(HumanUnit.BYTES.format(size.bytes()), size.estimated()));
     TextTable ranges = new TextTable().row("RANGE", "KEYS", "WRITER", "FOLLOWERS");
     for (Segment segment : topic.ranges()) {
       Placement placement = segment.placement();
@@ -203,65 +191,6 @@ final class StatusReports {
         + " --accept-loss";
   }
 
-  static String group(GroupStatus status) {
-    GroupDescription group = status.description();
-    Lag lag = status.lag();
-    TextTable facts =
-        new TextTable()
-            .row("Group", group.name())
-            .row("Topics", commas(group.topics().stream().map(GroupDescription.Committed::topic)))
-            .row("Coordinator", status.coordinator())
-            .row("Term", group.token().term().value())
-            .row("Generation", group.token().generation().value())
-            .row("Members", group.members().size())
-            .row(
-                "Lag",
-                ResultPrinter.count(lag.records(), "record")
-                    + ", "
-                    + HumanUnit.MILLIS.format(lag.millis())
-                    + (lag.estimated() ? " (estimated)" : ""))
-            .row("Committed", status.committed());
-    TextTable members = new TextTable().row("MEMBER", "TOPIC", "KEYS", "HANDING OVER");
-    for (Member member : group.members()) {
-      for (OwnedKeys held : member.ownedKeys()) {
-        members.row(member.id(), held.topic(), percent(held.keys()), percent(held.revoking()));
-      }
-    }
-    if (!group.members().isEmpty()) {
-      return facts + "\n" + members;
-    }
-    return facts + (lag.records() == 0 ? "" : "\n" + problems(List.of(NO_MEMBERS)));
-  }
-
-  static String lag(SearchPage<GroupHit> page) {
-    TextTable groups = new TextTable().row("GROUP", "LAG", "RECORDS", "MEMBERS", "COORDINATOR");
-    for (GroupHit group : page.hits()) {
-      GroupHit.SampledLag lag = group.lag();
-      groups.row(
-          group.name(),
-          lag == null ? "unknown" : HumanUnit.MILLIS.format(lag.value().millis()),
-          lag == null ? "unknown" : lag.value().records(),
-          group.members(),
-          group.coordinator());
-    }
-    List<ClusterProblem> gaps = new ArrayList<>();
-    if (page.unsampled() > 0) {
-      gaps.add(
-          new ClusterProblem(
-              "Groups whose lag has not been measured yet: " + page.unsampled() + ".",
-              "Run this again: each run measures some more."));
-    }
-    if (page.unavailableVnodes() > 0) {
-      gaps.add(
-          new ClusterProblem(
-              "Vnodes that did not answer, so that their groups are missing: "
-                  + page.unavailableVnodes()
-                  + ".",
-              "See keel cluster status."));
-    }
-    return groups + (gaps.isEmpty() ? "" : "\n" + problems(gaps));
-  }
-
   private static String replica(DiskId disk, ClusterView view) {
     boolean isDown = view.nameOf(disk).isPresent() && !view.isUp(disk);
     return nameOf(disk, view) + (isDown ? " (down)" : "");
@@ -275,11 +204,15 @@ final class StatusReports {
     return amount == TopicSettings.UNLIMITED ? "unlimited" : unit.format(amount);
   }
 
-  private static String percent(KeySet keys) {
+  static String marked(Object figure, boolean estimated) {
+    return figure + (estimated ? " (estimated)" : "");
+  }
+
+  static String percent(KeySet keys) {
     return String.format(Locale.ROOT, "%.1f%%", 100 * keys.share());
   }
 
-  private static String commas(Stream<?> items) {
+  static String commas(Stream<?> items) {
     return items.map(String::valueOf).collect(joining(", "));
   }
 

@@ -7,6 +7,7 @@ import dev.keel.client.internal.InternalClient;
 import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.common.Bytes;
 import dev.keel.common.TopicSettings;
+import dev.keel.common.TopicSize;
 import dev.keel.gateway.json.RevivalJson;
 import dev.keel.gateway.json.TopicJson;
 import dev.keel.protocol.cluster.ClusterView;
@@ -138,7 +139,9 @@ public final class TopicCommands {
     try (InternalClient client = server.connect()) {
       TopicDescription topic = request.apply(client.clusterAdmin()).join();
       ClusterView view = client.clusterAdmin().viewFor(topic).join();
-      output.print(TopicJson.of(topic, view), StatusReports.topic(topic, view));
+      TopicSize size =
+          client.clusterAdmin().sizes().orSealed(topic.name(), topic.sealedBytes()).join();
+      output.print(TopicJson.of(topic, size, view), StatusReports.topic(topic, size, view));
     }
   }
 }

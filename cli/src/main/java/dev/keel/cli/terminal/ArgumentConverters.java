@@ -6,6 +6,7 @@ import dev.keel.common.KeelException;
 import dev.keel.protocol.access.AccessRule;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.search.GroupState;
 import dev.keel.protocol.topic.TopicName;
 import java.time.Duration;
 import java.util.function.Function;
@@ -22,6 +23,7 @@ public final class ArgumentConverters {
     register(command, Address.class, Address::parse);
     register(command, TopicName.class, TopicName::new);
     register(command, GroupName.class, GroupName::new);
+    register(command, GroupState.class, GroupState::parse);
     register(command, Duration.class, text -> Duration.ofMillis(HumanUnit.MILLIS.parse(text)));
     register(command, ByteSize.class, text -> new ByteSize(HumanUnit.BYTES.parse(text)));
     register(command, AccessRule.class, AccessRule::parse);

@@ -53,7 +53,8 @@ public final class HttpApi {
     BrokerEndpoints brokers = new BrokerEndpoints(client.clusterAdmin().drains());
     MemberEndpoints members = new MemberEndpoints(client.groupCalls());
     ClusterEndpoints status = new ClusterEndpoints(client.clusterAdmin(), whyNotReady);
-    SearchEndpoints search = new SearchEndpoints(client.clusterAdmin().search());
+    SearchEndpoints search =
+        new SearchEndpoints(client.clusterAdmin().search(), client.clusterAdmin().sizes());
     return indexed(
         brokerRoutes,
         List.of(

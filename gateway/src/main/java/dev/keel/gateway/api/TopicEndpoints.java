@@ -135,6 +135,11 @@ record TopicEndpoints(ClusterAdmin admin) {
 
   private CompletableFuture<TopicJson> toJson(CompletableFuture<TopicDescription> described) {
     return described.thenCompose(
-        topic -> admin.viewFor(topic).thenApply(view -> TopicJson.of(topic, view)));
+        topic ->
+            admin
+                .viewFor(topic)
+                .thenCombine(
+                    admin.sizes().orSealed(topic.name(), topic.sealedBytes()),
+                    (view, size) -> TopicJson.of(topic, size, view)));
   }
 }

@@ -18,6 +18,8 @@ import keel.v1.Group;
 import keel.v1.Name;
 import keel.v1.Names;
 import keel.v1.Topic;
+import keel.v1.TopicLag;
+import keel.v1.TopicSize;
 
 /** The {@code Admin} service. */
 record AdminService(ClusterAdmin admin) {
@@ -38,6 +40,11 @@ record AdminService(ClusterAdmin admin) {
             Name.parser(),
             RpcAccess.topic(Right.DESCRIBE, Name::getName),
             caller -> name -> admin.describeTopic(name.getName()).thenApply(AdminService::topicOf))
+        .reading(
+            AdminGrpc.getMeasureTopicMethod(),
+            Name.parser(),
+            RpcAccess.topic(Right.DESCRIBE, Name::getName),
+            caller -> this::size)
         .changing(
             AdminGrpc.getDeleteTopicMethod(),
             Name.parser(),
@@ -83,6 +90,18 @@ record AdminService(ClusterAdmin admin) {
         .thenApply(AdminService::topicOf);
   }
 
+  private CompletableFuture<TopicSize> size(Name topic) {
+    return admin
+        .sizes()
+        .of(topic.getName())
+        .thenApply(
+            size ->
+                TopicSize.newBuilder()
+                    .setBytes(size.bytes())
+                    .setEstimated(size.estimated())
+                    .build());
+  }
+
   private static TopicSettings changed(TopicSettings old, Topic given) {
     return new TopicSettings(
         given.hasMinRanges() ? given.getMinRanges() : old.minRanges(),
@@ -115,6 +134,18 @@ record AdminService(ClusterAdmin admin) {
         .setLagRecords(status.lag().records())
         .setLagMs(status.lag().millis())
         .setLagEstimated(status.lag().estimated())
+        .addAllTopicLags(status.topics().stream().map(AdminService::lagOf).toList())
+        .build();
+  }
+
+  private static TopicLag lagOf(GroupStatus.InTopic each) {
+    return TopicLag.newBuilder()
+        .setTopic(each.topic().value())
+        .setMembers(each.members())
+        .setRecords(each.lag().records())
+        .setMs(each.lag().millis())
+        .setEstimated(each.lag().estimated())
+        .setStopped(each.lag().stopped())
         .build();
   }
 

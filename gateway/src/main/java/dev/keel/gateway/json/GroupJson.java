@@ -22,7 +22,8 @@ public record GroupJson(
     List<String> topics,
     List<MemberJson> members,
     String cursor,
-    LagJson lag) {
+    LagJson lag,
+    List<TopicLagJson> topicLags) {
 
   /** A member, and for each of its topics the part of the keys that it holds, from 0 to 1. */
   public record MemberJson(String id, Map<String, Double> shares, boolean revoking) {
@@ -34,9 +35,16 @@ public record GroupJson(
   }
 
   /** How many records lie ahead of the committed cursor, and the age of the oldest. */
-  public record LagJson(long records, double seconds, boolean estimated) {
+  public record LagJson(long records, double seconds, boolean estimated, boolean stopped) {
     static LagJson of(Lag lag) {
-      return new LagJson(lag.records(), lag.millis() / 1000.0, lag.estimated());
+      return new LagJson(lag.records(), lag.millis() / 1000.0, lag.estimated(), lag.stopped());
+    }
+  }
+
+  /** The lag in one topic, and how many members read that. */
+  public record TopicLagJson(String topic, int members, LagJson lag) {
+    static TopicLagJson of(GroupStatus.InTopic each) {
+      return new TopicLagJson(each.topic().value(), each.members(), LagJson.of(each.lag()));
     }
   }
 
@@ -50,6 +58,7 @@ public record GroupJson(
         group.topics().stream().map(committed -> committed.topic().value()).toList(),
         group.members().stream().map(MemberJson::of).toList(),
         status.committed().toString(),
-        LagJson.of(status.lag()));
+        LagJson.of(status.lag()),
+        status.topics().stream().map(TopicLagJson::of).toList());
   }
 }

@@ -18,7 +18,9 @@ public record GroupSearchJson(
       int topics,
       List<String> firstTopics,
       GroupJson.@Nullable LagJson lag,
-      @Nullable Long lagAgeMs) {
+      @Nullable Long lagAgeMs,
+      @Nullable String state,
+      @Nullable String worstTopic) {
     static Hit of(GroupHit hit) {
       GroupHit.SampledLag lag = hit.lag();
       return new Hit(
@@ -28,7 +30,9 @@ public record GroupSearchJson(
           hit.topics(),
           hit.firstTopics().stream().map(TopicName::value).toList(),
           lag == null ? null : GroupJson.LagJson.of(lag.value()),
-          lag == null ? null : lag.ageMillis());
+          lag == null ? null : lag.ageMillis(),
+          lag == null ? null : lag.state().label(),
+          lag == null ? null : lag.topic().value());
     }
   }
 

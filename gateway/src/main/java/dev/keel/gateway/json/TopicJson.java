@@ -1,6 +1,7 @@
 package dev.keel.gateway.json;
 
 import dev.keel.common.TopicSettings;
+import dev.keel.common.TopicSize;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.segment.Placement;
@@ -22,6 +23,8 @@ public record TopicJson(
     List<OfflineJson> offline,
     int sealedSegments,
     long sealedBytes,
+    long bytes,
+    boolean bytesEstimated,
     boolean retentionPaused) {
 
   /**
@@ -47,7 +50,7 @@ public record TopicJson(
   /** A range that has lost a majority of its replicas, and the brokers that still have a copy. */
   public record OfflineJson(String keys, List<String> survivors) {}
 
-  public static TopicJson of(TopicDescription topic, ClusterView view) {
+  public static TopicJson of(TopicDescription topic, TopicSize size, ClusterView view) {
     TopicSettings settings = topic.settings();
     return new TopicJson(
         topic.name().value(),
@@ -66,6 +69,8 @@ public record TopicJson(
             .toList(),
         topic.sealedSegments(),
         topic.sealedBytes(),
+        size.bytes(),
+        size.estimated(),
         topic.retentionPaused());
   }
 }

@@ -268,10 +268,11 @@ paths:
     get:
       operationId: searchGroups
       tags: [groups]
-      summary: Gives a page of groups, those that lag most first and then by name.
+      summary: Gives a page of groups, the most urgent first.
       parameters:
         - {name: text, in: query, description: "A part of the name, in any case.", schema: {type: string}}
         - {name: topic, in: query, description: Only groups that read this topic match., schema: {type: string}}
+        - {name: state, in: query, description: Only groups in this state match., schema: {$ref: "#/components/schemas/GroupState"}}
         - {name: after, in: query, description: The previous page's `next`., schema: {type: string}}
         - {name: limit, in: query, description: More than 500 is cut down to that., schema: {type: integer, minimum: 1, default: 50}}
       responses:
@@ -551,7 +552,7 @@ components:
 
     Topic:
       type: object
-      required: [name, id, minRanges, retentionMs, retentionBytes, segmentBytes, segmentMs, ranges, offline, sealedSegments, sealedBytes, retentionPaused]
+      required: [name, id, minRanges, retentionMs, retentionBytes, segmentBytes, segmentMs, ranges, offline, sealedSegments, sealedBytes, bytes, bytesEstimated, retentionPaused]
       properties:
         name: {type: string}
         id: {type: string}
@@ -564,6 +565,8 @@ components:
         offline: {type: array, items: {$ref: "#/components/schemas/OfflineRange"}}
         sealedSegments: {type: integer}
         sealedBytes: {$ref: "#/components/schemas/Count"}
+        bytes: {$ref: "#/components/schemas/Count", description: "One copy of all its records, as they are stored."}
+        bytesEstimated: {type: boolean, description: "A writer did not answer, so its newest records may be left out."}
         retentionPaused: {type: boolean, description: "After a vnode's recovery, retention deletes nothing until an operator has confirmed it."}
     Range:
       type: object
@@ -634,7 +637,7 @@ components:
       description: Another member is waiting for some of this one's keys. Handle all that has been fetched, and commit the last cursor with release.
     Group:
       type: object
-      required: [name, coordinator, term, generation, topics, members, cursor, lag]
+      required: [name, coordinator, term, generation, topics, members, cursor, lag, topicLags]
       properties:
         name: {type: string}
         coordinator: {type: string, description: A broker's id.}
@@ -643,7 +646,18 @@ components:
         topics: {$ref: "#/components/schemas/Names"}
         members: {type: array, items: {$ref: "#/components/schemas/Member"}}
         cursor: {$ref: "#/components/schemas/Cursor", description: The committed cursor.}
+        lag: {$ref: "#/components/schemas/Lag", description: In all its topics together.}
+        topicLags: {type: array, items: {$ref: "#/components/schemas/TopicLag"}}
+    TopicLag:
+      type: object
+      required: [topic, members, lag]
+      properties:
+        topic: {type: string}
+        members: {type: integer, description: How many of the group's members read the topic now.}
         lag: {$ref: "#/components/schemas/Lag"}
+    GroupState:
+      type: string
+      enum: [stalled, stopped, behind, no_members, unknown, unread, ok]
     Member:
       type: object
       required: [id, shares, revoking]
@@ -656,11 +670,12 @@ components:
         revoking: {$ref: "#/components/schemas/Revoking"}
     Lag:
       type: object
-      required: [records, seconds, estimated]
+      required: [records, seconds, estimated, stopped]
       properties:
-        records: {$ref: "#/components/schemas/Count", description: How many lie ahead of the committed cursor.}
+        records: {$ref: "#/components/schemas/Count", description: "How many lie ahead of the committed cursor, with any that have expired unread."}
         seconds: {type: number, description: The age of the oldest.}
-        estimated: {type: boolean, description: "A range is offline, and may have records that were not counted. Or a long history is still being searched. Or the count is a share of a segment whose keys were read unevenly."}
+        estimated: {type: boolean, description: "The group is stopped. Or a range is offline. Or the group has read far into a segment for only some of its keys, and the rest was counted by samples."}
+        stopped: {type: boolean, description: "Members fail with CURSOR_EXPIRED or POSSIBLE_GAP until they skip, or an operator does. Then records is at least 1."}
     Cluster:
       type: object
       required: [id, serving, maxRecordBytes, featureLevel, underReplicated, offlineTopics, orphanedRecords, orphanedTails, brokers, vnodes, problems]
@@ -706,12 +721,14 @@ components:
         next: {type: string, description: It is left out if the page is not full.}
     TopicHit:
       type: object
-      required: [name, ranges, recordsPerSecond, sealedBytes, retentionMs, retentionBytes, offline]
+      required: [name, ranges, recordsPerSecond, sealedBytes, bytes, bytesEstimated, retentionMs, retentionBytes, offline]
       properties:
         name: {type: string}
         ranges: {type: integer}
         recordsPerSecond: {$ref: "#/components/schemas/Count", description: It leaves out ranges under 200 records and 200 KiB a second.}
         sealedBytes: {$ref: "#/components/schemas/Count"}
+        bytes: {$ref: "#/components/schemas/Count", description: "One copy of all its records, as they are stored."}
+        bytesEstimated: {type: boolean, description: "A writer did not answer, so its newest records may be left out."}
         retentionMs: {$ref: "#/components/schemas/Count"}
         retentionBytes: {$ref: "#/components/schemas/Count"}
         offline: {type: boolean}
@@ -735,6 +752,8 @@ components:
         firstTopics: {$ref: "#/components/schemas/Names", description: At most three.}
         lag: {$ref: "#/components/schemas/Lag", description: It is left out if there is no recent sample.}
         lagAgeMs: {$ref: "#/components/schemas/Count"}
+        state: {$ref: "#/components/schemas/GroupState"}
+        worstTopic: {type: string, description: The topic that gives the group its state.}
     OrphanedTail:
       type: object
       description: Records beyond a sealed end that may have been acknowledged.

@@ -44,3 +44,6 @@ export function retention({ retentionMs, retentionBytes }) {
   const limits = [retentionMs && duration(retentionMs), retentionBytes && bytes(retentionBytes)];
   return limits.filter(Boolean).join(" or ") || "unlimited";
 }
+
+/** Marks a figure that is an estimate. */
+export const about = (estimated, figure) => (estimated ? `about ${figure}` : figure);

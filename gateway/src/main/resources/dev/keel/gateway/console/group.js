@@ -4,6 +4,7 @@ import { get } from "./api.js";
 import { areaChart, niceCeiling, timeAxis } from "./charts.js";
 import { h, svg, update } from "./dom.js";
 import { count, duration, percent, plural } from "./format.js";
+import { lagAge, lagRecords } from "./groups.js";
 import { poll } from "./poll.js";
 import {
   badge,
@@ -39,6 +40,15 @@ export function groupPage({ name, signal }) {
     },
     "The group has no members. Its committed cursor is kept.",
   );
+  const topics = pagedTable(
+    {
+      Topic: ({ topic, lag }) => [topicLink(topic), lag.stopped && badge("bad", "stopped")],
+      "#Members": (each) => (each.members ? count(each.members) : badge("neutral", "none")),
+      "#Lag": ({ lag }) => lagAge(lag),
+      "#Records behind": ({ lag }) => lagRecords(lag),
+    },
+    "The group reads no topic that you may see.",
+  );
   const stalledMs = stallTimer();
   let lags = [];
   async function refresh() {
@@ -47,6 +57,7 @@ export function groupPage({ name, signal }) {
     update(notices, stallNotice(group, stalledMs(group.lag)));
     update(stats, groupStats(group));
     update(chart, lagChart(lags, chart.clientWidth));
+    topics.show(group.topicLags.toSorted((a, b) => b.lag.stopped - a.lag.stopped || b.lag.seconds - a.lag.seconds));
     members.show(group.members);
   }
   poll({ signal, periodMs: () => PERIOD_MS, refresh, report: errors.report });
@@ -56,6 +67,7 @@ export function groupPage({ name, signal }) {
     notices,
     stats,
     card("Lag", "Measured every two seconds while this page is open", null, chart),
+    card("Lag in each topic", null, null, topics.element),
     card("Members", null, null, members.element),
   ];
 }
@@ -73,9 +85,24 @@ function stallTimer() {
   };
 }
 
-function stallNotice({ lag, members }, stalledMs) {
+function stallNotice({ name, lag, members, topicLags }, stalledMs) {
+  if (lag.stopped) {
+    return notice(
+      "bad",
+      "The group is stopped: records that it had not read have expired, or may be lost.",
+      `To go on without them, run: keel group skip ${name}`,
+    );
+  }
   if (lag.records > 0 && members.length === 0) {
     return notice("warning", "The group is behind, and has no members.", "Start its consumers, or delete it.");
+  }
+  const unread = topicLags.find((each) => each.members === 0 && each.lag.records && each.lag.seconds === lag.seconds);
+  if (unread) {
+    return notice(
+      "warning",
+      `The group is furthest behind in ${unread.topic}, which none of its members reads.`,
+      "Start a member that reads it, if the group still should.",
+    );
   }
   return (
     stalledMs >= STALLED_AFTER_MS &&
@@ -89,7 +116,7 @@ function stallNotice({ lag, members }, stalledMs) {
 
 function groupStats({ lag, members, topics, coordinator, term, generation }) {
   return [
-    stat("Lag", lag.records ? duration(1000 * lag.seconds) : "none", "oldest uncommitted record"),
+    stat("Lag", lagAge(lag), "oldest uncommitted record"),
     stat("Records behind", count(lag.records), lag.estimated ? "estimated" : "beyond the committed cursor"),
     stat("Members", count(members.length), `generation ${count(generation)}`),
     stat("Coordinator", brokerLink(coordinator), `term ${count(term)}`),

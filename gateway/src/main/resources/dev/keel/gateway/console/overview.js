@@ -38,7 +38,7 @@ export function overviewPage({ signal }) {
     h(
       "div.columns",
       topRows("Busiest topics", "topics", topicColumns, ["Topic", "#Ranges", "Records/s"], signal),
-      topRows("Groups that lag most", "groups", groupColumns, ["Group", "#Members", "Lag"], signal),
+      topRows("Groups that lag most", "groups", groupColumns, ["Group", "State", "Lag"], signal),
     ),
   ];
 }

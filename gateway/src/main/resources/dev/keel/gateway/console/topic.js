@@ -3,7 +3,7 @@
 import { analyse } from "./activity.js";
 import { get } from "./api.js";
 import { h, update } from "./dom.js";
-import { bytes, compact, count, duration, percent, plural, retention, sum } from "./format.js";
+import { about, bytes, compact, count, duration, percent, plural, retention, sum } from "./format.js";
 import { groupsTable } from "./groups.js";
 import { keySpaceChart } from "./key-space.js";
 import { poll, restarter } from "./poll.js";
@@ -112,7 +112,7 @@ function topicStats(topic, { segments, changes, totals, fromMs, toMs }, windowMs
     stat("Records a second", count(rate), `${compact(sum(totals.map((step) => step.count)))} ${period}`),
     stat("Ranges", count(topic.ranges.length), `at least ${count(topic.minRanges)}`),
     stat("Splits / merges", [changesOf("split"), muted(" / "), changesOf("merge")], period),
-    stat("Sealed size", bytes(topic.sealedBytes), `in ${plural(topic.sealedSegments, "segment")}`),
+    stat("Size", about(topic.bytesEstimated, bytes(topic.bytes)), plural(topic.sealedSegments, "sealed segment")),
     stat(
       "Retention",
       topic.retentionMs ? duration(topic.retentionMs) : retention(topic),

@@ -1,6 +1,6 @@
 // The list of topics, the busiest first.
 
-import { bytes, compact, count, retention } from "./format.js";
+import { about, bytes, compact, count, retention } from "./format.js";
 import { searchTable } from "./search-table.js";
 import { badge, meter, muted, pageHeader, topicLink } from "./widgets.js";
 
@@ -18,7 +18,7 @@ export function topicColumns(topics) {
     Topic: (topic) => [topicLink(topic.name), topic.offline && badge("bad", "offline")],
     "#Ranges": (topic) => count(topic.ranges),
     "Records/s": ({ recordsPerSecond: rate }) => meter(rate / highest, rate ? compact(rate) : muted("quiet")),
-    "#Sealed size": (topic) => bytes(topic.sealedBytes),
+    "#Size": (topic) => about(topic.bytesEstimated, bytes(topic.bytes)),
     Retention: retention,
   };
 }

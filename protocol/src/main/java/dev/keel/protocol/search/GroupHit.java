@@ -23,13 +23,18 @@ public record GroupHit(
     implements SearchHit {
   public static final int TOPICS_NAMED = 3;
 
-  /** A group's lag, as it was measured {@code ageMillis} ago. */
-  public record SampledLag(Lag value, long ageMillis) {}
+  /**
+   * A group's lag in all its topics, as it was measured {@code ageMillis} ago.
+   *
+   * @param topic the one that gives the group its state
+   * @param urgency orders the groups. It is 0 for one that has no lag, and otherwise above 1
+   */
+  public record SampledLag(
+      Lag value, long ageMillis, GroupState state, TopicName topic, long urgency) {}
 
   /** A group with no sample comes after those that lag, and before those that do not. */
   @Override
   public SortKey sortKey() {
-    long weight = lag == null ? 1 : lag.value().records() == 0 ? 0 : 2 + lag.value().millis();
-    return new SortKey(weight, name.value());
+    return new SortKey(lag == null ? 1 : lag.urgency(), name.value());
   }
 }

@@ -31,17 +31,6 @@ public record Segment(SegmentId id, KeyRange keys, long start, Placement placeme
     return records;
   }
 
-  /** How many of its records up to {@code end} lie between its keys' positions in a cursor. */
-  public long recordsInDoubt(StepFunction cursor, long end) {
-    long lowest = end;
-    long highest = start;
-    for (StepFunction.Step step : KeySet.of(keys).select(cursor).present()) {
-      lowest = Math.min(lowest, Math.max(step.value(), start));
-      highest = Math.max(highest, Math.min(step.value(), end));
-    }
-    return Math.max(0, highest - lowest);
-  }
-
   public Segment placedOn(Placement other) {
     return new Segment(id, keys, start, other);
   }

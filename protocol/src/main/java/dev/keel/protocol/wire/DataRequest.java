@@ -255,6 +255,23 @@ public sealed interface DataRequest<R> extends Request<R> {
   }
 
   /**
+   * Scans about {@code maxBytes} of the records from {@code from} up to {@code until}, and counts
+   * those that are ahead of a cursor.
+   */
+  @Tag(151)
+  record CountAhead(SegmentId segment, StepFunction cursor, long from, long until, int maxBytes)
+      implements DataRequest<CountAhead.Counted>, BetweenBrokers {
+    /** {@code end} is where the scan stopped, after {@code from}, having read {@code bytes}. */
+    public record Counted(long records, long end, long bytes) {}
+  }
+
+  /** Asks for the size of a replica's copy. */
+  @Tag(152)
+  record GetCopySize(SegmentId segment) implements DataRequest<GetCopySize.Size>, BetweenBrokers {
+    public record Size(long bytes) {}
+  }
+
+  /**
    * Has a writer ask the coordinator again, before it sends these groups' members anything more.
    */
   @Tag(116)

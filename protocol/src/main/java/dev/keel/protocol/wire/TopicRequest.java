@@ -2,6 +2,7 @@ package dev.keel.protocol.wire;
 
 import dev.keel.common.Done;
 import dev.keel.common.TopicSettings;
+import dev.keel.common.TopicSize;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
@@ -257,13 +258,23 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   @Tag(271)
   record SkipForGroup(TopicName topic, GroupName group) implements TopicRequest<Done> {}
 
+  /** With a {@code group}, what an operator has skipped for it does not stop the cursor. */
   @Tag(212)
-  record MeasureLag(TopicName topic, TopicId id, StepFunction from) implements TopicRequest<Lag> {
+  record MeasureLag(TopicName topic, TopicId id, StepFunction from, @Nullable GroupName group)
+      implements TopicRequest<Lag> {
+    public MeasureLag(TopicName topic, TopicId id, StepFunction from) {
+      this(topic, id, from, null);
+    }
+
     /** A group reads a topic that has been made again from its beginning. */
     public StepFunction fromIn(TopicId current) {
       return current.equals(id) ? from : StepFunction.ZERO;
     }
   }
+
+  /** Unlike a description, this asks a replica of every active segment. */
+  @Tag(251)
+  record MeasureSize(TopicName topic) implements TopicRequest<TopicSize> {}
 
   /** Counts the records of the last {@code windowMillis}, by segment and time. */
   @Tag(250)

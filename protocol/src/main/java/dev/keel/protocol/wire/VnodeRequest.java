@@ -11,6 +11,7 @@ import dev.keel.protocol.group.FetchClaim;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.search.GroupHit;
+import dev.keel.protocol.search.GroupState;
 import dev.keel.protocol.search.SearchQuery;
 import dev.keel.protocol.search.TopicHit;
 import dev.keel.protocol.segment.Segment;
@@ -80,16 +81,26 @@ public sealed interface VnodeRequest<R> extends Request<R>
 
   /**
    * It also makes the broker sample its groups' lag. With a {@code topic}, only groups that read it
-   * match.
+   * match. With a {@code state}, only those that were last sampled in it do.
    */
   @Tag(451)
-  record SearchGroups(VnodeId vnode, long lastHash, SearchQuery query, @Nullable TopicName topic)
+  record SearchGroups(
+      VnodeId vnode,
+      long lastHash,
+      SearchQuery query,
+      @Nullable TopicName topic,
+      @Nullable GroupState state)
       implements ById<SearchGroups.Hits> {
-    /** {@code unsampled} of the matches have no recent sample of their lag. */
+    /** {@code unsampled} groups have no recent sample, and match but for the state. */
     public record Hits(List<GroupHit> page, int matches, int unsampled) {}
 
+    public SearchGroups(
+        VnodeId vnode, long lastHash, SearchQuery query, @Nullable TopicName topic) {
+      this(vnode, lastHash, query, topic, null);
+    }
+
     public SearchGroups with(SearchQuery other) {
-      return new SearchGroups(vnode, lastHash, other, topic);
+      return new SearchGroups(vnode, lastHash, other, topic, state);
     }
   }
 

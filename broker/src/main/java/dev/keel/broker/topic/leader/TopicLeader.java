@@ -5,9 +5,11 @@ import dev.keel.broker.monitoring.SealReason;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.locate.ActivityQuery;
 import dev.keel.broker.topic.locate.FanOutLimiter;
+import dev.keel.broker.topic.locate.LagMeter;
 import dev.keel.broker.topic.locate.PositionResolver;
 import dev.keel.broker.topic.locate.SegmentLocator;
 import dev.keel.broker.topic.locate.SegmentOpener;
+import dev.keel.broker.topic.locate.SizeQuery;
 import dev.keel.broker.topic.placement.ClusterFitness;
 import dev.keel.broker.topic.placement.SegmentPlacer;
 import dev.keel.broker.topic.repair.DamagedCopyRepair;
@@ -38,9 +40,7 @@ import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.keys.KeyRange;
-import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.search.SearchQuery;
@@ -99,6 +99,7 @@ public final class TopicLeader {
   private final WriterFailover writerFailover;
   private final SegmentLocator locator;
   private final PositionResolver positionResolver;
+  private final LagMeter lagMeter;
   private final FanOutLimiter fanOut;
   private final AutoSplitMerge autoSplitMerge;
   private final LeaderUptime uptime;
@@ -142,6 +143,7 @@ public final class TopicLeader {
     this.writerFailover = new WriterFailover(context, sealer, opener, taskRunner);
     this.locator = new SegmentLocator(context, opener);
     this.positionResolver = new PositionResolver(context, opener, locator, signer);
+    this.lagMeter = new LagMeter(context, positionResolver);
     this.autoSplitMerge = new AutoSplitMerge(context, sealer);
     this.uptime = new LeaderUptime(context);
     this.retention = new RetentionEnforcer(context, opener, sealer, uptime);
@@ -333,13 +335,10 @@ public final class TopicLeader {
               .propose(
                   new TopicCommand.SkipForGroup(skip.topic(), skip.group()), skip.replyTo(done));
       case MeasureLag lag ->
+          withTopic(lag.topic(), done, topic -> lagMeter.measure(topic, lag, lag.replyTo(done)));
+      case TopicRequest.MeasureSize size ->
           withTopic(
-              lag.topic(),
-              done,
-              topic ->
-                  done.<StepFunction>delegateFailure(
-                          from -> positionResolver.lag(topic, from, lag.replyTo(done)))
-                      .complete(DecodedCursor.bounded(lag.fromIn(topic.id()))));
+              size.topic(), done, topic -> new SizeQuery(context).run(topic, size.replyTo(done)));
       case TopicRequest.MeasureActivity measure ->
           withTopic(
               measure.topic(),

@@ -37,6 +37,7 @@ public final class FanOut {
     return switch (request) {
       case TopicRequest.MeasureActivity measure -> true;
       case TopicRequest.MeasureLag measure -> true;
+      case TopicRequest.MeasureSize measure -> true;
       case TopicRequest.CheckAcknowledged check -> true;
       case TopicRequest.FindResent find -> true;
       case TopicRequest.ReadOrphans read -> true;

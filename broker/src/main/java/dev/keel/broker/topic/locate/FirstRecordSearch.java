@@ -22,8 +22,17 @@ import java.util.SequencedMap;
  */
 final class FirstRecordSearch {
 
-  /** {@code complete} is false if the search stopped before it had found every first record. */
-  record Found(StepFunction from, boolean complete) {}
+  /**
+   * Where a search has ended.
+   *
+   * @param beforeGaps the positions from which it jumped over missing records, where a reader stops
+   * @param complete false if it stopped before it had found every first record
+   */
+  record Found(StepFunction from, StepFunction beforeGaps, boolean complete) {
+    Found within(KeySet keys) {
+      return new Found(keys.select(from), keys.select(beforeGaps), complete);
+    }
+  }
 
   interface Replicas {
     void ask(
@@ -53,7 +62,7 @@ final class FirstRecordSearch {
   private final Replicas replicas;
 
   /** How far earlier searches got, with the least recently used first. */
-  private final SequencedMap<Start, StepFunction> reached = new LinkedHashMap<>();
+  private final SequencedMap<Start, Found> reached = new LinkedHashMap<>();
 
   private int furtherScansInFlight;
 
@@ -66,21 +75,28 @@ final class FirstRecordSearch {
     Search search = new Search(topic, tail, from);
     List<Start> starts =
         search.unevenParts(from).stream().map(part -> new Start(topic.id(), part.from())).toList();
+    List<Found> earlier =
+        starts.stream()
+            .map(
+                start ->
+                    reached.getOrDefault(start, new Found(start.from(), StepFunction.NONE, false)))
+            .toList();
+    earlier.forEach(found -> search.beforeGaps.add(found.beforeGaps()));
     search.scanAll(
-        starts.stream().map(start -> reached.getOrDefault(start, start.from())).toList(),
+        earlier.stream().map(Found::from).toList(),
         true,
         done.delegateFailure(
             found -> {
-              starts.forEach(
-                  start -> remember(start, new KeySet(start.from()).select(found.from())));
+              starts.forEach(start -> remember(start, found.within(new KeySet(start.from()))));
               done.ok(found);
             }));
   }
 
-  private void remember(Start start, StepFunction positions) {
-    if (!positions.equals(start.from())
-        && start.from().size() + positions.size() <= MAX_REMEMBERED_STEPS) {
-      reached.putLast(start, positions);
+  private void remember(Start start, Found found) {
+    if (!found.from().equals(start.from())
+        && start.from().size() + found.from().size() + found.beforeGaps().size()
+            <= MAX_REMEMBERED_STEPS) {
+      reached.putLast(start, found);
       if (reached.size() > MAX_REMEMBERED) {
         reached.pollFirstEntry();
       }
@@ -91,6 +107,7 @@ final class FirstRecordSearch {
     private final Topic topic;
     private final StepFunction tail;
     private final List<StepFunction> passed = new ArrayList<>();
+    private final List<StepFunction> beforeGaps = new ArrayList<>();
     private boolean complete = true;
     private int furtherScans;
 
@@ -109,10 +126,11 @@ final class FirstRecordSearch {
     void scanAll(List<StepFunction> unfinished, boolean first, Callback<Found> done) {
       StepFunction joined = StepFunction.maxOf(unfinished);
       if (joined.isEmpty()) {
-        done.ok(new Found(StepFunction.maxOf(passed), complete));
+        done.ok(new Found(StepFunction.maxOf(passed), StepFunction.maxOf(beforeGaps), complete));
         return;
       }
       StepFunction from = topic.skipMissing(joined);
+      beforeGaps.add(new KeySet(from.above(joined)).select(joined));
       passed.add(from);
       Gather.<Part, StepFunction>all(
           unevenParts(from),

@@ -18,24 +18,22 @@ import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
-import dev.keel.protocol.topic.Lag;
 import dev.keel.protocol.topic.ResolvedStart;
 import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.topic.TopicLayout;
 import dev.keel.protocol.wire.DataRequest;
-import dev.keel.protocol.wire.DataRequest.GetCopyEnd;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.protocol.wire.DataRequest.Seek;
 import dev.keel.protocol.wire.TopicRequest.FindResent;
 import java.util.List;
 import java.util.function.BiConsumer;
 
-/** Resolves a reader's start to positions, and measures a cursor's lag, by asking the replicas. */
+/** Resolves a reader's start to positions, and checks positions, by asking the replicas. */
 public final class PositionResolver {
   /** A caller's "now" may be a little ahead of the writers', so it is made to wait for them. */
   private static final long MAX_WAIT_MILLIS = 2_000;
 
-  private static final long ANY_TIME = Long.MIN_VALUE;
+  static final long ANY_TIME = Long.MIN_VALUE;
   private static final int SEARCH_BYTES = 512 << 10;
 
   private static final Failure NOT_YET =
@@ -49,7 +47,6 @@ public final class PositionResolver {
   private final SegmentOpener opener;
   private final SegmentLocator locator;
   private final EndSigner signer;
-  private final FirstRecordSearch firstRecords;
 
   public PositionResolver(
       TopicContext context, SegmentOpener opener, SegmentLocator locator, EndSigner signer) {
@@ -57,10 +54,6 @@ public final class PositionResolver {
     this.context = context;
     this.opener = opener;
     this.locator = locator;
-    this.firstRecords =
-        new FirstRecordSearch(
-            (topic, location, request, done) ->
-                askReplicas(atSurvivorsIfOffline(topic, location), request, done));
   }
 
   public void resolve(Topic topic, StartPosition start, Callback<ResolvedStart> done) {
@@ -237,82 +230,6 @@ public final class PositionResolver {
             }));
   }
 
-  /** An offline range has no writer, so its lag is estimated from the copy that survives. */
-  public void lag(Topic topic, StepFunction cursor, Callback<Lag> done) {
-    boolean offline = topic.hasOfflineRange(context.map());
-    ends(
-        topic,
-        (range, isSuccessor, found) -> {
-          if (isSuccessor) {
-            found.ok(range.segment().start());
-          } else if (range.isOffline(context.map())) {
-            survivingEnd(range, found);
-          } else {
-            acknowledgedEnd(topic, range, ANY_TIME, found);
-          }
-        },
-        done.delegateFailure(
-            tail ->
-                firstRecords.run(
-                    topic,
-                    topic.skipMissing(cursor),
-                    tail,
-                    done.delegateFailure(
-                        found ->
-                            lag(topic, found.from(), tail, offline || !found.complete(), done)))));
-  }
-
-  private void lag(
-      Topic topic, StepFunction cursor, StepFunction tail, boolean estimated, Callback<Lag> done) {
-    StepFunction from = topic.skipMissing(cursor);
-    double records = topic.sealedSegments().recordsAhead(from);
-    double inDoubt = topic.sealedSegments().recordsInDoubt(from);
-    for (ActiveRange range : topic.ranges()) {
-      long end = tail.at(range.keys().from());
-      records += range.segment().recordsAhead(from, end);
-      inDoubt += range.segment().recordsInDoubt(from, end);
-    }
-    // One alone is the record at which the search stopped, and so is ahead.
-    boolean guessed = inDoubt > 1;
-    long count = (long) Math.ceil(records);
-    long now = context.loop().wallMillis();
-    forEachLocation(
-        topic,
-        from,
-        (location, found) ->
-            firstTimestamp(
-                atSurvivorsIfOffline(topic, location),
-                from,
-                location.isActive() ? tail.at(location.range().from()) : location.end(),
-                now,
-                found),
-        done.<List<Long>>delegateFailure(
-            timestamps -> {
-              long oldest = timestamps.stream().min(Long::compare).orElse(now);
-              done.ok(new Lag(count, Math.max(0, now - oldest), estimated || guessed));
-            }));
-  }
-
-  private void survivingEnd(ActiveRange range, Callback<Long> done) {
-    long start = range.segment().start();
-    Gather.<DiskId, GetCopyEnd.End>each(
-        range.survivors(context.map()).stream().filter(context::isUsable).toList(),
-        (survivor, found) -> context.replicas().call(survivor, new GetCopyEnd(range.id()), found),
-        results ->
-            done.ok(
-                Gather.values(results).stream()
-                    .map(GetCopyEnd.End::position)
-                    .reduce(start, Math::max)));
-  }
-
-  private SegmentLocation atSurvivorsIfOffline(Topic topic, SegmentLocation location) {
-    ActiveRange range = topic.rangeAt(location.range().from());
-    return location.isActive() && range.isOffline(context.map())
-        ? SegmentLocation.of(
-            range.segment(), location.end(), location.keys(), range.survivors(context.map()))
-        : location;
-  }
-
   /**
    * The positions after every record acknowledged before this call. Such a record lies before its
    * range's active segment, or that segment's writer acknowledged it and knows so. A segment that
@@ -333,7 +250,7 @@ public final class PositionResolver {
         done);
   }
 
-  private void acknowledgedEnd(Topic topic, ActiveRange range, long time, Callback<Long> done) {
+  void acknowledgedEnd(Topic topic, ActiveRange range, long time, Callback<Long> done) {
     opener.progress(
         topic,
         range,
@@ -349,7 +266,7 @@ public final class PositionResolver {
             }));
   }
 
-  private static void ends(
+  static void ends(
       Topic topic, ActiveRangeQuery.Question<Long> endOf, Callback<StepFunction> done) {
     ActiveRangeQuery.<StepFunction>askAll(
         topic,
@@ -401,20 +318,7 @@ public final class PositionResolver {
     }
   }
 
-  private void firstTimestamp(
-      SegmentLocation location, StepFunction from, long end, long otherwise, Callback<Long> done) {
-    long position = Math.max(location.start(), location.keys().select(from).lowest());
-    if (position >= end) {
-      done.ok(otherwise);
-    } else {
-      askReplicas(
-          location,
-          new ReadCopy(location.segment(), position, position + 1, 1, true),
-          done.delegateFailure(copied -> done.ok(copied.batches().getFirst().timestampMillis())));
-    }
-  }
-
-  private <T> void forEachLocation(
+  <T> void forEachLocation(
       Topic topic,
       StepFunction from,
       BiConsumer<SegmentLocation, Callback<T>> operation,
@@ -423,7 +327,7 @@ public final class PositionResolver {
         .complete(topic.locations(from));
   }
 
-  private <R> void askReplicas(SegmentLocation location, DataRequest<R> request, Callback<R> done) {
+  <R> void askReplicas(SegmentLocation location, DataRequest<R> request, Callback<R> done) {
     Gather.<DiskId, R>first(
         locator.withPreferredSourcesFirst(location).sources(),
         (replica, answered) -> context.replicas().call(replica, request, answered),

@@ -149,24 +149,33 @@ public final class SealedSegmentIndex {
   }
 
   /**
-   * How many records {@link #recordsAhead} may have guessed at, since a cursor has passed them for
-   * only some keys. A block that it need not unpack counts whole.
+   * Visits the segments that a cursor may have passed for only some of their keys, at which {@link
+   * #recordsAhead} guesses. It unpacks no further block for that once it has visited {@code limit}.
+   *
+   * @return how many records the blocks hold that it left packed for that reason
    */
-  public double recordsInDoubt(StepFunction cursor) {
+  public double visitUnevenlyRead(StepFunction cursor, int limit, Consumer<SealedSegment> visit) {
     NextSegmentSearch next = new NextSegmentSearch(cursor);
-    double[] records = {0};
+    int[] visited = {0};
+    double[] unvisited = {0};
     search(
         summary -> {
-          boolean holdsCursor = next.needs(summary);
+          if (next.needs(summary)) {
+            return true;
+          }
           KeySet behind = next.foundKeys();
-          records[0] += holdsCursor || behind.equals(KeySet.ALL) ? 0 : summary.recordsOf(behind);
-          return holdsCursor;
+          if (behind.equals(KeySet.ALL) || summary.recordsOf(behind) == 0) {
+            return false;
+          }
+          unvisited[0] += visited[0] < limit ? 0 : summary.recordsOf(KeySet.ALL);
+          return visited[0] < limit;
         },
         each -> {
           next.offer(each);
-          records[0] += each.segment().recordsInDoubt(cursor, each.end());
+          visited[0]++;
+          visit.accept(each);
         });
-    return records[0];
+    return unvisited[0];
   }
 
   /**

@@ -18,18 +18,13 @@ import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.RootRecoveryPlan;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.cursor.DecodedCursor;
-import dev.keel.protocol.group.GroupDescription;
 import dev.keel.protocol.group.GroupName;
-import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.record.RecordScanner;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.TopicId;
-import dev.keel.protocol.topic.Lag;
 import dev.keel.protocol.topic.OfflineRange;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.Revival;
@@ -45,7 +40,6 @@ import dev.keel.protocol.wire.TopicRequest.CountDeletions;
 import dev.keel.protocol.wire.TopicRequest.CreateTopic;
 import dev.keel.protocol.wire.TopicRequest.DeleteTopic;
 import dev.keel.protocol.wire.TopicRequest.DescribeTopic;
-import dev.keel.protocol.wire.TopicRequest.MeasureLag;
 import dev.keel.protocol.wire.TopicRequest.Merge;
 import dev.keel.protocol.wire.TopicRequest.Revive;
 import dev.keel.protocol.wire.TopicRequest.Split;
@@ -54,7 +48,6 @@ import dev.keel.protocol.wire.VnodeRequest.ListTopics;
 import dev.keel.protocol.wire.VnodeStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -222,6 +215,10 @@ public final class ClusterAdmin {
     return new BrokerDrains(session);
   }
 
+  public TopicSizes sizes() {
+    return new TopicSizes(session);
+  }
+
   public ClusterSearch search() {
     return new ClusterSearch(session);
   }
@@ -373,7 +370,9 @@ public final class ClusterAdmin {
         done ->
             session.call(
                 new DescribeGroup(new GroupName(group)),
-                done.delegateFailure(description -> status(description.showing(shown), done))));
+                done.delegateFailure(
+                    description ->
+                        new GroupStatusQuery(session, description.showing(shown)).run(done))));
   }
 
   /** Deletes a group, which must have no members, and with it its committed cursor. */
@@ -472,43 +471,6 @@ public final class ClusterAdmin {
 
   private <R> CompletableFuture<R> call(TopicRequest<R> request) {
     return session.submit(done -> session.call(request, done));
-  }
-
-  private void status(GroupDescription group, Callback<GroupStatus> done) {
-    Map<TopicId, StepFunction> committed = new LinkedHashMap<>();
-    group.topics().forEach(topic -> committed.put(topic.id(), topic.positions()));
-    Gather.all(
-        group.topics(),
-        this::measureLag,
-        done.<List<Lag>>delegateFailure(
-            lags ->
-                done.ok(
-                    new GroupStatus(
-                        group,
-                        new DecodedCursor(committed, null),
-                        lags.stream().reduce(Lag.NONE, Lag::plus)))));
-  }
-
-  /** A group is not behind in a topic that has been deleted. */
-  private void measureLag(GroupDescription.Committed topic, Callback<Lag> done) {
-    session.call(
-        new MeasureLag(topic.topic(), topic.id(), topic.positions()),
-        Callback.of(
-            done::ok,
-            failure -> {
-              if (failure.code() == ErrorCode.NO_SUCH_TOPIC) {
-                done.ok(Lag.NONE);
-              } else if (failure.code() == ErrorCode.INVALID_CURSOR) {
-                done.refuse(
-                    failure.code(),
-                    "The group cannot read '"
-                        + topic.topic()
-                        + "' from its committed cursor. "
-                        + failure.message());
-              } else {
-                done.fail(failure);
-              }
-            }));
   }
 
   static List<ReadRecord> unpack(OrphanedTail tail, List<Batch> batches, long from) {

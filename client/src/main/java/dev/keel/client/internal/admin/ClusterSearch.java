@@ -6,6 +6,7 @@ import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.search.GroupHit;
+import dev.keel.protocol.search.GroupState;
 import dev.keel.protocol.search.SearchHit;
 import dev.keel.protocol.search.SearchQuery;
 import dev.keel.protocol.search.TopicHit;
@@ -43,12 +44,18 @@ public final class ClusterSearch {
         found -> new SearchPage<>(found.page(), found.matches(), 0, 0));
   }
 
-  /** Those that lag most come first. With a {@code topic}, only groups that read it match. */
+  /** The most urgent come first. With a {@code topic}, only groups that read it match. */
   public CompletableFuture<SearchPage<GroupHit>> groups(
       SearchQuery query, @Nullable TopicName topic) {
+    return groups(query, topic, null);
+  }
+
+  /** With a {@code state}, only the groups that are in it match. */
+  public CompletableFuture<SearchPage<GroupHit>> groups(
+      SearchQuery query, @Nullable TopicName topic, @Nullable GroupState state) {
     return search(
         query,
-        (vnode, lastHash) -> new SearchGroups(vnode, lastHash, query, topic),
+        (vnode, lastHash) -> new SearchGroups(vnode, lastHash, query, topic, state),
         found -> new SearchPage<>(found.page(), found.matches(), found.unsampled(), 0));
   }
 

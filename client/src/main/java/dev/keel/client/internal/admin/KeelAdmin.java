@@ -4,9 +4,12 @@ import dev.keel.client.Admin;
 import dev.keel.client.DrainProgress;
 import dev.keel.client.GroupInfo;
 import dev.keel.client.TopicInfo;
+import dev.keel.client.TopicLag;
 import dev.keel.common.Bytes;
 import dev.keel.common.Done;
 import dev.keel.common.TopicSettings;
+import dev.keel.common.TopicSize;
+import dev.keel.protocol.topic.Lag;
 import dev.keel.protocol.topic.TopicDescription;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +31,11 @@ public final class KeelAdmin implements Admin {
   @Override
   public CompletableFuture<TopicInfo> describeTopic(String topic) {
     return admin.describeTopic(topic).thenApply(KeelAdmin::topicInfo);
+  }
+
+  @Override
+  public CompletableFuture<TopicSize> topicSize(String topic) {
+    return admin.sizes().of(topic);
   }
 
   @Override
@@ -113,6 +121,18 @@ public final class KeelAdmin implements Admin {
         group.committed(),
         group.lag().records(),
         group.lag().millis(),
-        group.lag().estimated());
+        group.lag().estimated(),
+        group.topics().stream().map(KeelAdmin::topicLag).toList());
+  }
+
+  private static TopicLag topicLag(GroupStatus.InTopic each) {
+    Lag lag = each.lag();
+    return new TopicLag(
+        each.topic().value(),
+        each.members(),
+        lag.records(),
+        lag.millis(),
+        lag.estimated(),
+        lag.stopped());
   }
 }

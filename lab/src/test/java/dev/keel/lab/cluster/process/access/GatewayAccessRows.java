@@ -128,6 +128,7 @@ record GatewayAccessRows(TokenCluster cluster, GrpcTokenCaller grpc) {
         rpc(AdminGrpc.getAlterTopicMethod(), spare, CHANGE_TOPIC),
         rpc(AdminGrpc.getDeleteTopicMethod(), name(SPARE_TOPIC), CHANGE_TOPIC),
         rpc(AdminGrpc.getDescribeTopicMethod(), name(TOPIC), SEE_TOPIC),
+        rpc(AdminGrpc.getMeasureTopicMethod(), name(TOPIC), SEE_TOPIC),
         rpc(AdminGrpc.getListTopicsMethod(), empty),
         rpc(AdminGrpc.getDescribeGroupMethod(), name(GROUP), Permission.group(DESCRIBE, GROUP)),
         rpc(

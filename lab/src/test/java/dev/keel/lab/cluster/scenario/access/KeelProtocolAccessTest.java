@@ -201,6 +201,7 @@ class KeelProtocolAccessTest {
             topic(CONSUME)),
         row(new TopicRequest.ReadOrphans(tail, 0), topic(CONSUME)),
         row(new TopicRequest.DescribeTopic(TOPIC), topic(DESCRIBE)),
+        row(new TopicRequest.MeasureSize(TOPIC), topic(DESCRIBE)),
         row(new TopicRequest.MeasureLag(TOPIC, NO_TOPIC, StepFunction.ZERO), topic(DESCRIBE)),
         row(new TopicRequest.MeasureActivity(TOPIC, 60_000), topic(DESCRIBE)),
         row(new TopicRequest.CountDeletions(TOPIC), topic(ADMIN)),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.client.Start;
 import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.GroupStatus;
+import dev.keel.common.TopicSize;
 import dev.keel.gateway.json.TopicJson;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
@@ -42,7 +43,9 @@ class BrokerNamesTest {
 
     TopicDescription topic = cluster.describe("arrivals");
     TopicJson.Range range =
-        TopicJson.of(topic, cluster.await(admin.viewFor(topic))).ranges().getFirst();
+        TopicJson.of(topic, new TopicSize(0, false), cluster.await(admin.viewFor(topic)))
+            .ranges()
+            .getFirst();
 
     assertThat(List.of(range.writer(), range.followers().getFirst(), range.followers().getLast()))
         .containsExactlyInAnyOrder("broker-0", "broker-1", "broker-2");
@@ -53,7 +56,8 @@ class BrokerNamesTest {
     TopicDescription before = cluster.describe("arrivals");
     replaceTheDiskOf(cluster.writerOf("arrivals"));
 
-    TopicJson shown = TopicJson.of(before, cluster.await(admin.clusterStatus()).view());
+    TopicJson shown =
+        TopicJson.of(before, new TopicSize(0, false), cluster.await(admin.clusterStatus()).view());
 
     assertThat(shown.ranges().getFirst().writer()).isNull();
   }

@@ -189,6 +189,24 @@ class OfflineRangeTest {
   }
 
   @Test
+  void aGroupThatAPossibleGapHasStoppedLagsUntilItIsSkipped() {
+    publishWithoutTheSurvivor();
+    GroupConsumer member = join(topic);
+    cluster.await(member.commit(poll(member).cursor()));
+    lose(doomed);
+    assertThat(cluster.await(admin.sizes().of(topic)).estimated()).isTrue();
+    cluster.await(admin.reviveTopic(topic));
+    assertThat(cluster.awaitFailure(member.poll(10, A_WHILE)).code())
+        .isEqualTo(ErrorCode.POSSIBLE_GAP);
+
+    assertThat(cluster.await(admin.describeGroup(GROUP)).lag())
+        .isEqualTo(new Lag(1, 0, true, true, 0));
+
+    cluster.await(admin.skipForGroup(GROUP));
+    assertThat(cluster.await(admin.describeGroup(GROUP)).lag()).isEqualTo(Lag.NONE);
+  }
+
+  @Test
   @Reaches(Mark.REVIVAL_ENDS_A_SEGMENT)
   void aReaderIsToldWhereARevivalMayHaveGivenUpRecords() {
     publishWithoutTheSurvivor();
