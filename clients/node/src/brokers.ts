@@ -1,8 +1,7 @@
 import { randomInt } from "node:crypto";
-import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client as Channel, connectivityState, credentials } from "@grpc/grpc-js";
-import { authorization } from "./access.js";
+import { Client as Channel, connectivityState } from "@grpc/grpc-js";
+import { authorization, trust } from "./access.js";
 import { Call, type Method } from "./call.js";
 import { afterUnknownAttempt, KeelError, type Outcome } from "./errors.js";
 import type { Pace } from "./pace.js";
@@ -36,7 +35,7 @@ export class Brokers {
 
   constructor(addresses: string[], timeoutMs: number, tlsCa?: string, token?: string) {
     const options = { ...CHANNEL_OPTIONS, interceptors: authorization(token) };
-    const security = tlsCa ? trusting(tlsCa) : credentials.createInsecure();
+    const security = trust(tlsCa);
     const dial = (broker: number, further = {}) =>
       new Channel(addresses[broker], security, { ...options, ...further });
     this.#channels = addresses.map((_, broker) => dial(broker));
@@ -123,12 +122,13 @@ export class Brokers {
   }
 
   async #connect(client: Channel): Promise<void> {
-    const { READY, IDLE, CONNECTING } = connectivityState;
+    const { READY, IDLE, CONNECTING, TRANSIENT_FAILURE } = connectivityState;
     const channel = client.getChannel();
     let deadline = Date.now() + CONNECT_TIMEOUT_MS;
     for (let state; (state = channel.getConnectivityState(true)) !== READY;) {
       if ((state !== IDLE && state !== CONNECTING) || Date.now() >= deadline) {
-        const message = `No broker's gRPC port answers at ${channel.getTarget()}.`;
+        const cause = state === TRANSIENT_FAILURE ? await whyNotConnected(client) : "";
+        const message = `No broker's gRPC port answers at ${channel.getTarget()}. ${cause}`.trim();
         throw new KeelError("UNAVAILABLE", "refused", message);
       }
       let wake = () => {};
@@ -142,10 +142,13 @@ export class Brokers {
   }
 }
 
-function trusting(caFile: string) {
-  const roots = readFileSync(caFile);
-  if (!roots.includes("BEGIN CERTIFICATE")) {
-    throw new Error(`The file ${caFile} does not hold certificates in PEM.`);
-  }
-  return credentials.createSsl(roots);
+/** gRPC tells only a call why its channel failed, such as for a certificate that is not trusted. */
+function whyNotConnected(client: Channel): Promise<string> {
+  const empty = (): Buffer => Buffer.alloc(0);
+  const options = { deadline: Date.now() + 100 };
+  return new Promise((resolve) =>
+    client.makeUnaryRequest("/grpc.health.v1.Health/Check", empty, empty, {}, options, (error) =>
+      resolve(error?.details ?? ""),
+    ),
+  );
 }

@@ -8,8 +8,9 @@ import { Admin, Keel } from "./methods.js";
 import { Pace } from "./pace.js";
 import { Producer } from "./producer.js";
 import { type Batch, batchOf, DEFAULT_PAGE_RECORDS } from "./records.js";
+import { addressesOf, requireKnown, requireNumbers, type Start, startText } from "./settings.js";
 
-const DEV_CLUSTER = "127.0.0.1:7500,127.0.0.1:7502,127.0.0.1:7504";
+const TOPIC_SETTINGS = ["minRanges", "retentionMs", "retentionBytes", "segmentBytes", "segmentMs"];
 
 export interface ClientOptions {
   /** How long a call is retried. The default is a minute. */
@@ -34,7 +35,7 @@ export interface TopicSettings {
 
 export interface ReadOptions {
   /** "earliest" (the default), "latest", a time, or a batch's cursor. */
-  start?: string | Date;
+  start?: Start;
   // This keeps a reader going past deleted or lost records, which is no gain to measure. Off, since
   // it passes over them without a word. Turn it on where fresh records matter more than all of them
   // (journal/clocks-and-the-floor.md).
@@ -48,16 +49,20 @@ export class Client {
   readonly #open = new Set<Producer | Consumer>();
 
   /**
-   * @param servers brokers' gRPC addresses, as "HOST:PORT,...". The default is the variable
-   *   KEEL_GRPC, or else the dev cluster.
+   * @param servers brokers' gRPC addresses, as "HOST:PORT,..." or an array. The default is the
+   *   variable KEEL_GRPC, or else the dev cluster.
    */
-  constructor(servers?: string, { timeoutMs = 60_000, tlsCa, token }: ClientOptions = {}) {
-    const addresses = (servers || process.env.KEEL_GRPC || DEV_CLUSTER).trim().split(/\s*,\s*/);
-    this.#brokers = new Brokers(addresses, timeoutMs, tlsCa || process.env.KEEL_TLS_CA, token);
+  constructor(servers?: string | readonly string[], options: ClientOptions = {}) {
+    requireKnown(options, "timeoutMs", "tlsCa", "token");
+    const { timeoutMs = 60_000, tlsCa, token } = options;
+    requireNumbers({ timeoutMs });
+    this.#brokers = new Brokers(addressesOf(servers), timeoutMs, tlsCa, token);
   }
 
   /** Creates a topic, unless it exists with these settings. */
   async createTopic(name: string, settings: TopicSettings = {}): Promise<void> {
+    requireKnown(settings, ...TOPIC_SETTINGS);
+    requireNumbers(settings, Number.MAX_SAFE_INTEGER);
     await this.#brokers.call(Admin.CreateTopic, { ...settings, name });
   }
 
@@ -88,11 +93,13 @@ export class Client {
     topics: string[],
     options: ConsumerOptions = {},
   ): Promise<Consumer> {
+    requireKnown(options, "start", "skipExpired", "maxPollIntervalMs", "signal");
+    requireNumbers({ maxPollIntervalMs: options.maxPollIntervalMs });
     const settings = { ...options, maxPollIntervalMs: options.maxPollIntervalMs ?? 300_000 };
     const membership = new Membership(this.#brokers, {
       group,
       topics,
-      start: textOf(options.start),
+      start: startText(options.start),
     });
     const consumer: Consumer = new Consumer(this.#brokers, membership, settings, () =>
       this.#open.delete(consumer),
@@ -109,12 +116,13 @@ export class Client {
 
   /** Reads a topic outside any group, until the loop is left. A quiet second gives an empty batch. */
   async *read(topic: string, options: ReadOptions = {}): AsyncGenerator<Batch, void> {
-    const request = { topic, start: textOf(options.start), skipExpired: options.skipExpired };
+    requireKnown(options, "start", "skipExpired");
+    const request = { topic, start: startText(options.start), skipExpired: options.skipExpired };
     const pace = new Pace();
     const attempt = async (channel: Channel) => {
       const call = this.#brokers.open(channel, Keel.Read);
       const maxRecords = pace.limit(DEFAULT_PAGE_RECORDS);
-      call.send({ ...request, maxRecords }, true);
+      call.send({ ...request, maxRecords, headerListOnly: true }, true);
       return { call, maxRecords, first: await pace.transfer(call.next()) };
     };
     for (;;) {
@@ -148,8 +156,4 @@ export class Client {
   [Symbol.asyncDispose](): Promise<void> {
     return this.close();
   }
-}
-
-function textOf(start: string | Date = "earliest"): string {
-  return start instanceof Date ? start.toISOString() : start;
 }

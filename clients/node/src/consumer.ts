@@ -5,13 +5,14 @@ import { type Membership, now } from "./membership.js";
 import { Keel } from "./methods.js";
 import { type Batch, batchOf, DEFAULT_PAGE_RECORDS } from "./records.js";
 import { RequestStream } from "./request-stream.js";
+import { requireNumbers, type Start } from "./settings.js";
 
 /** How long a poll waits when only a commit can let it go on. */
 const COMMIT_PAUSE_MS = 50;
 
 export interface ConsumerOptions {
   /** As in `read`. It counts only for topics that are new to the group. */
-  start?: string | Date;
+  start?: Start;
   /** As in `read`. */
   skipExpired?: boolean;
   /** A member that does not poll for so long loses its keys. The default is five minutes. */
@@ -122,8 +123,9 @@ export class Consumer implements AsyncIterable<Batch> {
 
   async #poll(maxRecords: number, waitMs: number): Promise<Batch> {
     this.#undecidedCommit = undefined;
+    requireNumbers({ maxRecords, waitMs }, 2 ** 31 - 1);
     const { skipExpired, maxPollIntervalMs } = this.#options;
-    const request = { cursor: this.#cursor, waitMs, skipExpired };
+    const request = { cursor: this.#cursor, waitMs, skipExpired, headerListOnly: true };
     await this.#membership.keepFor(waitMs + maxPollIntervalMs);
     let delivery;
     try {

@@ -3,5 +3,7 @@ export { Client, type ClientOptions, type ReadOptions, type TopicSettings } from
 export type { Consumer, ConsumerOptions, PollOptions } from "./consumer.js";
 export type { TopicLag, TopicSize } from "./descriptions.js";
 export { KeelError, type Outcome } from "./errors.js";
+export type { NewHeader, NewHeaders, SendOptions } from "./new-record.js";
 export type { Producer } from "./producer.js";
-export type { Batch, KeelRecord } from "./records.js";
+export type { Batch, Header, KeelRecord } from "./records.js";
+export type { Start } from "./settings.js";

@@ -4,12 +4,13 @@ import type { Brokers } from "./brokers.js";
 import { afterUnknownAttempt, KeelError } from "./errors.js";
 import type { NewRecord } from "./generated/keel/v1/NewRecord.js";
 import { Admin, Keel } from "./methods.js";
+import { headerBytesOf, messageOf, type NewHeaders, type SendOptions } from "./new-record.js";
 import { RequestStream } from "./request-stream.js";
 
 const MAX_RECORD_BYTES = 8 << 20;
 const BATCH_BYTES = 2 << 20;
 const BUFFER_BYTES = 64 << 20;
-/** About what a waiting record, or a header, takes beyond its own bytes. */
+/** About what a waiting record takes beyond its own bytes. */
 const OVERHEAD_BYTES = 100;
 /** An open call keeps the process alive, and counts against the broker's limit. */
 const IDLE_CALL_MS = 1000;
@@ -59,19 +60,18 @@ export class Producer {
    * Resolves once a majority of replicas has flushed the record. It gives the record's id, or
    * undefined if a resend found that an earlier attempt had stored the record. With 64 MiB
    * unacknowledged it rejects with OVERLOADED, so a fast sender awaits {@link ready}.
+   * A null value makes a tombstone.
    */
   send(
     key: string | Uint8Array,
-    value: string | Uint8Array,
-    headers: Record<string, string> = {},
+    value: string | Uint8Array | null,
+    headers: NewHeaders = [],
+    options: SendOptions = {},
   ): Promise<string | undefined> {
     return new Promise((resolve, reject) => {
-      if (Object.prototype.toString.call(headers) !== "[object Object]") {
-        throw new TypeError("Headers must be a plain object.");
-      }
-      const record = { key: copyOf(key), value: copyOf(value), headers: { ...headers } };
-      const payloadBytes = record.key.length + record.value.length;
-      const bytes = OVERHEAD_BYTES + payloadBytes + sizeOf(record.headers);
+      const record = messageOf(key, value, headers, options);
+      const payloadBytes = record.key.length + (record.value?.length ?? 0);
+      const bytes = OVERHEAD_BYTES + payloadBytes + headerBytesOf(record);
       if (this.#closed) {
         throw new KeelError("CLOSED", "refused", "The producer is closed.");
       } else if (payloadBytes > MAX_RECORD_BYTES || bytes > MAX_RECORD_BYTES + (512 << 10)) {
@@ -185,24 +185,4 @@ export class Producer {
 function firstPartOf(batch: PendingRecord[], bytes: number): PendingRecord[] {
   const end = batch.findIndex((pending, i) => (bytes -= pending.bytes) < 0 && i > 0);
   return end < 0 ? batch : batch.slice(0, end);
-}
-
-/** A copy, since the caller may reuse its array while the record waits. */
-function copyOf(data: string | Uint8Array): Buffer {
-  if (typeof data !== "string" && !(data instanceof Uint8Array)) {
-    throw new TypeError("A key or a value must be a string or a Uint8Array.");
-  }
-  return Buffer.from(data);
-}
-
-/** Checks them too, since a header that is not UTF-8 would fail its whole batch. */
-function sizeOf(headers: Record<string, string>): number {
-  let bytes = 0;
-  for (const [name, value] of Object.entries(headers)) {
-    if (typeof value !== "string" || /\p{Surrogate}/u.test(`${name} ${value}`)) {
-      throw new TypeError(`The header '${name}' must be a well-formed string.`);
-    }
-    bytes += OVERHEAD_BYTES + Buffer.byteLength(name) + Buffer.byteLength(value);
-  }
-  return bytes;
 }

@@ -2,8 +2,6 @@ import queue
 import random
 import time
 from contextlib import suppress
-from pathlib import Path
-from typing import Optional
 
 import grpc
 
@@ -32,10 +30,9 @@ _CHANNEL_OPTIONS = [
 class Brokers:
     """Sends all calls to one broker, and moves to the next when that one fails."""
 
-    def __init__(self, addresses: list[str], timeout: float, tls_ca: Optional[str], metadata):
+    def __init__(self, addresses: list[str], timeout: float, security, metadata):
         self.metadata = metadata
         addresses = random.sample(addresses, len(addresses))
-        security = tls_ca and _trusting(tls_ca)
         self._channels = [_open(address, security) for address in addresses]
         self._watchdog = Watchdog(
             self._channels, lambda broker: _open(addresses[broker], security), self._move
@@ -168,11 +165,3 @@ def _open(address, security):
     if security:
         return grpc.secure_channel(address, security, _CHANNEL_OPTIONS)
     return grpc.insecure_channel(address, _CHANNEL_OPTIONS)
-
-
-def _trusting(tls_ca):
-    # Given no certificates, gRPC would trust the system's CAs.
-    roots = Path(tls_ca).read_bytes()
-    if b"BEGIN CERTIFICATE" not in roots:
-        raise ValueError(f"The file {tls_ca} does not hold certificates in PEM.")
-    return grpc.ssl_channel_credentials(roots)

@@ -1,12 +1,12 @@
-import os
 import weakref
 from contextlib import ExitStack
-from typing import Iterator, Optional
+from typing import Iterator, Optional, Sequence, Union
 
 import grpc
 
 from . import keel_pb2
-from .access import authorization
+from .access import File, authorization, trust
+from .addresses import addresses_of
 from .brokers import DEFAULT_PAGE_RECORDS, Brokers
 from .consumer import Consumer
 from .descriptions import TopicLag, TopicSize
@@ -14,14 +14,13 @@ from .errors import from_rpc
 from .pace import Pace
 from .producer import Producer
 from .records import Batch
-
-_DEV_CLUSTER = "127.0.0.1:7500,127.0.0.1:7502,127.0.0.1:7504"
+from .times import Seconds, Start, seconds_of, start_text
 
 
 class Client:
     """A connection to a cluster, which threads may share.
 
-    `servers` lists brokers' gRPC addresses, as "HOST:PORT,...". The default is the variable
+    `servers` is brokers' gRPC addresses: a list, or "HOST:PORT,...". The default is the variable
     KEEL_GRPC, or else the dev cluster. A call is retried for `timeout` seconds. With `tls_ca`, or
     the variable KEEL_TLS_CA, it uses TLS and trusts only the CAs in that PEM file. `token` is the
     access token. The default is in the file that KEEL_TOKEN_FILE names, or else in KEEL_TOKEN.
@@ -29,22 +28,23 @@ class Client:
 
     def __init__(
         self,
-        servers: Optional[str] = None,
-        timeout: float = 60,
-        tls_ca: Optional[str] = None,
+        servers: Union[str, Sequence[str], None] = None,
+        timeout: Seconds = 60,
+        tls_ca: Optional[File] = None,
         token: Optional[str] = None,
     ):
-        servers = servers or os.environ.get("KEEL_GRPC") or _DEV_CLUSTER
-        addresses = [address.strip() for address in servers.split(",")]
+        addresses, seconds = addresses_of(servers), seconds_of("timeout", timeout)
         # TLS and the token are off, like the brokers' own: give them when the brokers have them.
         # They gain privacy and rights, at a cost that was not measured in this client
         # (journal/tls.md, journal/access-tokens.md).
-        tls_ca = tls_ca or os.environ.get("KEEL_TLS_CA")
-        self._brokers = Brokers(addresses, timeout, tls_ca, authorization(token))
+        self._brokers = Brokers(addresses, seconds, trust(tls_ca), authorization(token))
         self._opened = weakref.WeakSet()
 
     def create_topic(self, name: str, **settings: int) -> None:
         """Creates a topic, unless it exists with these settings, such as `retention_ms`."""
+        for setting, value in settings.items():
+            if isinstance(value, str):
+                raise TypeError(f"{setting} must be a whole number, not {value!r}.")
         self._brokers.call("Admin.CreateTopic", keel_pb2.Topic(name=name, **settings))
 
     def topics(self) -> list[str]:
@@ -71,8 +71,8 @@ class Client:
         self,
         group: str,
         topics: list[str],
-        start: str = "earliest",
-        max_poll_interval: float = 300,
+        start: Start = "earliest",
+        max_poll_interval: Seconds = 300,
         skip_expired: bool = False,
     ) -> Consumer:
         """Joins a group. `start` is as in `read`, and counts only for topics new to the group.
@@ -81,22 +81,26 @@ class Client:
         """
         if isinstance(topics, str):
             raise TypeError("Give a list of topics.")
-        join = keel_pb2.JoinRequest(group=group, topics=topics, start=start)
-        consumer = Consumer(self._brokers, join, max_poll_interval, skip_expired)
+        join = keel_pb2.JoinRequest(group=group, topics=topics, start=start_text(start))
+        interval = seconds_of("max_poll_interval", max_poll_interval)
+        consumer = Consumer(self._brokers, join, interval, skip_expired)
         self._opened.add(consumer)
         return consumer
 
     def read(
-        self, topic: str, start: str = "earliest", skip_expired: bool = False
+        self, topic: str, start: Start = "earliest", skip_expired: bool = False
     ) -> Iterator[Batch]:
         """Reads a topic outside any group, for ever. A quiet second gives an empty batch.
 
-        `start` is "earliest", "latest", a time such as "2027-01-04T15:00:00Z", or a cursor.
+        `start` is "earliest", "latest", a cursor, or a time: a datetime with its zone, milliseconds
+        since 1970, or text such as "2027-01-04T15:00:00Z".
         """
         # skip_expired, here and in consumer(), keeps a reader going past deleted or lost records,
         # which is no gain to measure. Off, since it passes over them without a word. Turn it on
         # where fresh records matter more than all of them (journal/clocks-and-the-floor.md).
-        request = keel_pb2.ReadRequest(topic=topic, start=start, skip_expired=skip_expired)
+        request = keel_pb2.ReadRequest(
+            topic=topic, start=start_text(start), skip_expired=skip_expired, header_list_only=True
+        )
         pace = Pace()
 
         def next_page(channel, call):

@@ -8,6 +8,7 @@ from . import keel_pb2
 from .brokers import ConsumeStream
 from .errors import KeelError
 from .records import Batch
+from .times import Seconds, seconds_of
 
 _STALE = ("STALE_TERM", "STALE_GENERATION")
 _LOST = ("NOT_OWNER", "UNKNOWN_MEMBER")
@@ -58,18 +59,20 @@ class Consumer:
         self._closed = threading.Event()
         threading.Thread(target=self._send_heartbeats, name="keel-heartbeat", daemon=True).start()
 
-    def poll(self, max_records: int = 500, wait: float = 1) -> Batch:
+    def poll(self, max_records: int = 500, wait: Seconds = 1) -> Batch:
         """Gives records as soon as there are any, or none after `wait` seconds.
 
         It also gives none, early, when the member must commit before it can go on.
         """
         try:
-            return self._poll(max_records, wait)
+            return self._poll(max_records, seconds_of("wait", wait))
         finally:
             self._polled = time.monotonic()
 
     def _poll(self, max_records, wait):
-        request = keel_pb2.ConsumeRequest(wait_ms=int(1000 * wait), skip_expired=self._skip_expired)
+        request = keel_pb2.ConsumeRequest(
+            wait_ms=int(1000 * wait), skip_expired=self._skip_expired, header_list_only=True
+        )
         self._undecided_commit = None
         while True:
             self._require_open("refused")

@@ -3,12 +3,16 @@ import threading
 import uuid
 from collections import deque
 from concurrent.futures import Future
+from datetime import datetime
 from itertools import repeat
-from typing import NamedTuple, Optional, Union
+from typing import Iterable, Mapping, NamedTuple, Optional, Union
 
 from . import keel_pb2
 from .errors import KeelError
 from .pace import Pace
+from .times import millis_of
+
+_Value = Optional[Union[str, bytes]]
 
 _DESCRIBE = "Admin.DescribeTopic"
 _MAX_RECORD_BYTES = 8 << 20
@@ -65,15 +69,26 @@ class Producer:
     def send(
         self,
         key: Union[str, bytes],
-        value: Union[str, bytes],
-        headers: Optional[dict[str, str]] = None,
+        value: _Value,
+        headers: Union[Mapping[str, _Value], Iterable[tuple[str, _Value]], None] = None,
+        event_time: Union[int, datetime, None] = None,
     ) -> Future:
         """Queues a record. It blocks only while the buffer is full, and never in a callback.
+
+        A value of None makes a tombstone. `headers` is a dict, or pairs, whose names may repeat.
+        `event_time` is a datetime with its zone, or milliseconds since 1970.
 
         The future completes once a majority of replicas has flushed the record. It gives the
         record's id, or None if a resend found that an earlier attempt had stored the record.
         """
-        record = keel_pb2.NewRecord(key=_to_bytes(key), value=_to_bytes(value), headers=headers)
+        if value is None:
+            record = keel_pb2.NewRecord(key=_to_bytes(key), tombstone=True)
+        else:
+            record = keel_pb2.NewRecord(key=_to_bytes(key), value=_to_bytes(value))
+        if headers:
+            _add_headers(record, headers.items() if hasattr(headers, "items") else headers)
+        if event_time is not None:
+            record.event_time = millis_of("event_time", event_time)
         size = record.ByteSize() + _OVERHEAD_BYTES
         if size > _MAX_RECORD_BYTES + 1024:
             raise KeelError("TOO_LARGE", "refused", "No cluster takes a record of over 8 MiB.")
@@ -218,6 +233,14 @@ def _count_within(room, records):
             break
         count += 1
     return count
+
+
+def _add_headers(record: keel_pb2.NewRecord, pairs: Iterable[tuple[str, _Value]]) -> None:
+    add = record.header_list.add
+    for pair in pairs:
+        if not isinstance(pair, (tuple, list)) or len(pair) != 2 or not isinstance(pair[0], str):
+            raise TypeError("A header must be a pair of a name, which is a str, and a value.")
+        add(name=pair[0], value=None if pair[1] is None else _to_bytes(pair[1]))
 
 
 def _to_bytes(data):

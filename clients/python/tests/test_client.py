@@ -137,10 +137,11 @@ class ClientTest(unittest.TestCase):
 
         self.assertEqual(producer.send("ship-7", "sailed").result(30), "id")
 
-    def test_none_is_not_stored_as_an_empty_key_or_value(self):
+    def test_a_key_value_or_header_of_a_wrong_type_is_not_stored(self):
         producer = self.connect().producer("arrivals")
         self.assertRaises(TypeError, producer.send, None, "docked")
-        self.assertRaises(TypeError, producer.send, "ship-7", None)
+        self.assertRaises(TypeError, producer.send, "ship-7", 7)
+        self.assertRaises(TypeError, producer.send, "ship-7", "docked", [{"name": "a", "value": "b"}])
 
 
 if __name__ == "__main__":

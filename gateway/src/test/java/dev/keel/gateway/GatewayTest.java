@@ -40,7 +40,7 @@ class GatewayTest {
       quoteCharacter = '`',
       textBlock =
           """
-      PUT /v1/topics/t | {                                | not valid JSON: look at line 1
+      PUT /v1/topics/t | {                                | not valid JSON: look at column 2
       PUT /v1/topics/t | {} {}                            | not valid JSON
       PUT /v1/topics/t | {"minRanges":1,"minRanges":2}    | not valid JSON
       PUT /v1/topics/t | []                               | must be a JSON object

@@ -42,6 +42,14 @@ public final class ProduceCommand implements Runnable {
       description = "How long each record is tried for. Default: ${DEFAULT-VALUE}.")
   Duration timeout;
 
+  @Option(
+      names = "--input",
+      paramLabel = "FORMAT",
+      defaultValue = "text",
+      description =
+          "text, or json: lines as 'keel consume --json' prints them, with headers, tombstones and event times. Default: text.")
+  RecordLineReader.Format format;
+
   @Mixin ServerOption server;
   @Mixin ResultPrinter output;
 
@@ -55,7 +63,7 @@ public final class ProduceCommand implements Runnable {
       client.clusterAdmin().describeTopic(topic.value()).join(); // Fail now, not at the first line.
       RecordLineReader lines =
           new RecordLineReader(
-              System.in, client.clusterAdmin().view().join().map().maxRecordBytes());
+              System.in, client.clusterAdmin().view().join().map().maxRecordBytes(), format);
       Producer producer = client.producer(options);
 
       // Input may be silent for ever, and a failure or an interrupt must not wait for it.
@@ -77,18 +85,16 @@ public final class ProduceCommand implements Runnable {
   }
 
   private void send(RecordLineReader lines, Producer producer) {
-    long line = 1;
     try {
       for (NewRecord record;
-          !results.firstFailure().isDone() && (record = lines.next()) != null;
-          line++) {
+          !results.firstFailure().isDone() && (record = lines.next()) != null; ) {
         if (!producer.hasRoom()) {
           producer.room().join();
         }
-        track(line, producer.send(topic.value(), record));
+        track(lines.lineNumber(), producer.send(topic.value(), record));
       }
     } catch (KeelException e) {
-      results.failed(line, Failure.of(e));
+      results.failed(lines.lineNumber(), Failure.of(e));
     } catch (IOException e) {
       throw new CommandException("Standard input cannot be read: " + e.getMessage() + ".");
     }

@@ -5,6 +5,7 @@ import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.common.NewRecord;
+import dev.keel.gateway.api.NewRecordJson;
 import dev.keel.protocol.record.RecordPacker;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -12,31 +13,74 @@ import java.io.InputStream;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Reads lines of {@code KEY<tab>VALUE} as records. It decodes nothing, so any bytes pass. */
+/** Reads lines as records. */
 final class RecordLineReader {
+  enum Format {
+    /** {@code KEY<tab>VALUE}. Nothing is decoded, so any bytes pass. */
+    TEXT,
+    /** What {@code keel consume --json} prints. Blank lines are passed over. */
+    JSON
+  }
+
+  /** JSON can spell a byte in six, and has each header twice. */
+  private static final int JSON_GROWTH = 12;
+
+  /** More than the names of a record's fields, and those of its headers' fields. */
+  private static final int JSON_FRAMING_BYTES = 64 << 10;
+
+  private final Format format;
   private final InputStream input;
   private final int maxRecordBytes;
   private final byte[] buffer = new byte[64 << 10];
   private int position;
   private int limit;
+  private long lineNumber;
 
-  RecordLineReader(InputStream input, int maxRecordBytes) {
+  RecordLineReader(InputStream input, int maxRecordBytes, Format format) {
+    this.format = format;
     this.input = input;
     this.maxRecordBytes = maxRecordBytes;
   }
 
-  /** The next record, or null at the end. A line that is too large is never held whole. */
+  /** The next record, or null at the end. */
   @Nullable NewRecord next() throws IOException {
+    byte[] line = nextLine();
+    while (format == Format.JSON && line != null && Bytes.wrap(line).toUtf8().isBlank()) {
+      line = nextLine();
+    }
+    if (line == null) {
+      return null;
+    }
+    NewRecord record =
+        format == Format.JSON ? NewRecordJson.ofLine(Bytes.wrap(line)) : ofText(line);
+    if (RecordPacker.sizeOf(record) > maxRecordBytes) {
+      throw tooLarge();
+    }
+    return record;
+  }
+
+  /** The number of the line that {@link #next} last returned or refused, from 1. */
+  long lineNumber() {
+    return lineNumber;
+  }
+
+  /** A line that is too large is never held whole. */
+  private byte @Nullable [] nextLine() throws IOException {
+    lineNumber++;
+    long maxLineBytes =
+        format == Format.JSON
+            ? (long) JSON_GROWTH * maxRecordBytes + JSON_FRAMING_BYTES
+            : maxRecordBytes + 1L; // The tab does not count.
     ByteArrayOutputStream line = new ByteArrayOutputStream();
-    while (line.size() <= maxRecordBytes + 1) { // The tab does not count.
+    while (line.size() <= maxLineBytes) {
       if (position == limit && !fill()) {
-        return line.size() == 0 ? null : record(line.toByteArray());
+        return line.size() == 0 ? null : line.toByteArray();
       }
       int end = indexOf('\n', buffer, position, limit);
       line.write(buffer, position, end - position);
       position = Math.min(end + 1, limit);
       if (end < limit) {
-        return record(line.toByteArray());
+        return line.toByteArray();
       }
     }
     throw tooLarge();
@@ -48,17 +92,12 @@ final class RecordLineReader {
     return limit > 0;
   }
 
-  private NewRecord record(byte[] line) {
+  private static NewRecord ofText(byte[] line) {
     int tab = indexOf('\t', line, 0, line.length);
     Bytes all = Bytes.wrap(line);
-    NewRecord record =
-        tab == line.length
-            ? new NewRecord(Bytes.EMPTY, all, Map.of())
-            : new NewRecord(all.slice(0, tab), all.slice(tab + 1, line.length - tab - 1), Map.of());
-    if (RecordPacker.sizeOf(record) > maxRecordBytes) {
-      throw tooLarge();
-    }
-    return record;
+    return tab == line.length
+        ? new NewRecord(Bytes.EMPTY, all, Map.of())
+        : new NewRecord(all.slice(0, tab), all.slice(tab + 1, line.length - tab - 1), Map.of());
   }
 
   private KeelException tooLarge() {

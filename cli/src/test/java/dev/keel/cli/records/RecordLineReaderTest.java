@@ -42,13 +42,16 @@ class RecordLineReaderTest {
           }
         };
 
-    assertThatThrownBy(new RecordLineReader(zeros, 1 << 20)::next)
+    assertThatThrownBy(new RecordLineReader(zeros, 1 << 20, RecordLineReader.Format.TEXT)::next)
         .hasMessageContaining("within 1MiB");
   }
 
   private static List<NewRecord> read(String text, int maxRecordBytes) throws IOException {
     RecordLineReader lines =
-        new RecordLineReader(new ByteArrayInputStream(text.getBytes(UTF_8)), maxRecordBytes);
+        new RecordLineReader(
+            new ByteArrayInputStream(text.getBytes(UTF_8)),
+            maxRecordBytes,
+            RecordLineReader.Format.TEXT);
     List<NewRecord> records = new ArrayList<>();
     for (NewRecord record = lines.next(); record != null; record = lines.next()) {
       records.add(record);

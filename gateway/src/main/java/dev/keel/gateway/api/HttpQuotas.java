@@ -1,6 +1,7 @@
 package dev.keel.gateway.api;
 
 import dev.keel.client.ReadRecord;
+import dev.keel.common.Header;
 import dev.keel.runtime.access.ByteQuota;
 import java.util.List;
 
@@ -18,8 +19,8 @@ final class HttpQuotas {
     long bytes = 0;
     for (ReadRecord record : records) {
       bytes += record.key().length() + record.value().length();
-      for (var header : record.headers().entrySet()) {
-        bytes += header.getKey().length() + header.getValue().length();
+      for (Header header : record.headerList()) {
+        bytes += header.length();
       }
     }
     quota.charge(bytes, System.nanoTime());

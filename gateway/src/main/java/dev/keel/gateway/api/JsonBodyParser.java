@@ -43,7 +43,7 @@ final class JsonBodyParser {
   private JsonBodyParser() {}
 
   /** An empty body counts as an empty object. */
-  static JsonNode parse(Bytes body) {
+  static JsonNode parse(String subject, Bytes body) {
     try {
       requireUtf8(body);
       JsonNode tree = READER.readTree(body.array(), body.offset(), body.length());
@@ -51,13 +51,13 @@ final class JsonBodyParser {
     } catch (StreamConstraintsException e) {
       throw KeelException.refused(
           ErrorCode.TOO_LARGE,
-          "The body has too many parts, or nests too deeply: send less at a time.");
+          subject + " has too many parts, or nests too deeply: send less at a time.");
     } catch (CharacterCodingException e) {
       throw KeelException.refused(
-          ErrorCode.BAD_REQUEST, "The body is not valid JSON: it must be UTF-8.");
+          ErrorCode.BAD_REQUEST, subject + " is not valid JSON: it must be UTF-8.");
     } catch (IOException e) {
       throw KeelException.refused(
-          ErrorCode.BAD_REQUEST, "The body is not valid JSON" + where(e) + ".");
+          ErrorCode.BAD_REQUEST, subject + " is not valid JSON" + where(e) + ".");
     }
   }
 
@@ -70,8 +70,10 @@ final class JsonBodyParser {
 
   private static String where(IOException error) {
     JsonLocation place = error instanceof JsonProcessingException json ? json.getLocation() : null;
-    return place == null
-        ? ""
-        : ": look at line " + place.getLineNr() + ", column " + place.getColumnNr();
+    if (place == null) {
+      return "";
+    }
+    String line = place.getLineNr() == 1 ? "" : "line " + place.getLineNr() + ", ";
+    return ": look at " + line + "column " + place.getColumnNr();
   }
 }

@@ -2,13 +2,16 @@ package dev.keel.gateway.api;
 
 import dev.keel.client.ProducerOptions;
 import dev.keel.common.ErrorCode;
+import dev.keel.common.Header;
 import dev.keel.common.KeelException;
 import dev.keel.common.NewRecord;
 import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.protocol.record.RecordPacker;
 import dev.keel.protocol.segment.ProducerId;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,13 +28,7 @@ public record PublishRequest(
   static PublishRequest in(RoutedRequest request, ProducerOptions options) {
     String topic = TopicEndpoints.nameIn(request);
     RequestFields body = RequestFields.ofBody(request, "records", "producer", "sequence");
-    List<NewRecord> records =
-        body.objects("records", "key", "keyBase64", "value", "valueBase64", "headers").stream()
-            .map(
-                record ->
-                    new NewRecord(
-                        record.bytes("key"), record.bytes("value"), record.textsByName("headers")))
-            .toList();
+    List<NewRecord> records = NewRecordJson.allIn(body);
     Optional<String> producer = body.text("producer");
     Optional<Long> sequence = body.number("sequence");
     if (producer.isPresent() != sequence.isPresent()) {
@@ -54,6 +51,33 @@ public record PublishRequest(
           "That producer's name is kept for 'keel orphans republish': choose another.");
     }
     return options.named(name, sequence);
+  }
+
+  /**
+   * A record's headers, from either of their two forms. A copy of a record that was read has both.
+   *
+   * @param placeOf names one of the record's fields in a refusal
+   */
+  public static List<Header> headersOf(
+      Map<String, String> texts, List<Header> list, UnaryOperator<String> placeOf) {
+    if (Math.max(texts.size(), list.size()) > NewRecord.MAX_HEADERS) {
+      throw KeelException.refused(
+          ErrorCode.TOO_LARGE,
+          "'"
+              + placeOf.apply("headers")
+              + "' are too many: a record may have at most 1,000 headers.");
+    }
+    if (list.isEmpty()) {
+      return Header.listOf(texts);
+    }
+    if (!texts.isEmpty() && !texts.equals(Header.textsOf(list))) {
+      throw KeelException.refused(
+          ErrorCode.BAD_REQUEST,
+          "'"
+              + placeOf.apply("headers")
+              + "' differs from the list of headers: give only one of the two.");
+    }
+    return list;
   }
 
   public void requireRecordsWithin(int maxRecordBytes) {

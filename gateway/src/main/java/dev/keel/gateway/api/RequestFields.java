@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
@@ -40,11 +41,16 @@ final class RequestFields {
   }
 
   static RequestFields ofBody(RoutedRequest request, String... known) {
-    JsonNode body = JsonBodyParser.parse(request.body());
-    if (!body.isObject()) {
-      throw KeelException.refused(ErrorCode.BAD_REQUEST, "The body must be a JSON object.");
+    return ofJson("The body", request.body(), known);
+  }
+
+  /** A refusal calls the text {@code subject}. */
+  static RequestFields ofJson(String subject, Bytes json, String... known) {
+    JsonNode tree = JsonBodyParser.parse(subject, json);
+    if (!tree.isObject()) {
+      throw KeelException.refused(ErrorCode.BAD_REQUEST, subject + " must be a JSON object.");
     }
-    return new RequestFields(body, "", false, known);
+    return new RequestFields(tree, "", false, known);
   }
 
   static RequestFields ofQuery(RoutedRequest request, String... known) {
@@ -59,6 +65,22 @@ final class RequestFields {
 
   Optional<Long> number(String name) {
     return field(name).map(node -> number(name, node));
+  }
+
+  /** A time, which is negative before 1970. */
+  OptionalLong millis(String name) {
+    JsonNode node = field(name).orElse(null);
+    if (node == null) {
+      return OptionalLong.empty();
+    }
+    if (!node.isIntegralNumber() || !node.canConvertToLong()) {
+      throw bad(name, "must be a whole number of milliseconds since 1970");
+    }
+    return OptionalLong.of(node.longValue());
+  }
+
+  boolean hasBytes(String name) {
+    return object.hasNonNull(name) || object.hasNonNull(name + "Base64");
   }
 
   boolean flag(String name) {
@@ -113,6 +135,17 @@ final class RequestFields {
         });
   }
 
+  /** The same for an array that may be empty, or absent. */
+  List<RequestFields> objectsIfAny(String name, String... known) {
+    boolean none = field(name).map(node -> node.isArray() && node.isEmpty()).orElse(true);
+    return none ? List.of() : objects(name, known);
+  }
+
+  /** Such as {@code records[2].key}. */
+  String placeOf(String name) {
+    return prefix + name;
+  }
+
   KeelException missing(String name) {
     return bad(name, "must be given");
   }
@@ -120,7 +153,7 @@ final class RequestFields {
   KeelException bad(String name, String complaint) {
     String shown = name.length() > 40 ? name.substring(0, 40) + "..." : name;
     return KeelException.refused(
-        ErrorCode.BAD_REQUEST, "'" + prefix + shown + "' " + complaint + ".");
+        ErrorCode.BAD_REQUEST, "'" + placeOf(shown) + "' " + complaint + ".");
   }
 
   private <T> List<T> elements(String name, BiFunction<String, JsonNode, T> read) {

@@ -57,7 +57,8 @@ final class ConsumeResponder implements Responder<ConsumeRequest, keel.v1.Delive
         delivery -> {
           lastCursor = delivery.cursor();
           return keel.v1.Delivery.newBuilder()
-              .addAllRecords(RecordMessages.messagesOf(delivery.records()))
+              .addAllRecords(
+                  RecordMessages.messagesOf(delivery.records(), request.getHeaderListOnly()))
               .setCursor(delivery.cursor().toString())
               .setRevoking(delivery.revoking())
               .build();

@@ -41,7 +41,8 @@ final class ReadResponder implements Responder<ReadRequest, keel.v1.Page> {
                 resources.requireMajority(); // Or the caller would take the topic to be quiet.
               }
               return keel.v1.Page.newBuilder()
-                  .addAllRecords(RecordMessages.messagesOf(page.records()))
+                  .addAllRecords(
+                      RecordMessages.messagesOf(page.records(), request.getHeaderListOnly()))
                   .setCursor(page.cursor().toString())
                   .build();
             });

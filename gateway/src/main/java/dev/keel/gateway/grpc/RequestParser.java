@@ -73,7 +73,10 @@ final class RequestParser {
       count++;
       int outer = in.pushLimit(in.readRawVarint32());
       for (int field = in.readTag(); field != 0; field = in.readTag()) {
-        count += isMessage(field, keel.v1.NewRecord.HEADERS_FIELD_NUMBER) ? 1 : 0;
+        if (isMessage(field, keel.v1.NewRecord.HEADERS_FIELD_NUMBER)
+            || isMessage(field, keel.v1.NewRecord.HEADER_LIST_FIELD_NUMBER)) {
+          count++;
+        }
         in.skipField(field);
       }
       in.popLimit(outer);

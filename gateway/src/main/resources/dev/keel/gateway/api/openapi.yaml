@@ -482,7 +482,21 @@ components:
       type: boolean
       default: false
       description: Goes on from the oldest record kept if retention has overtaken the cursor, in place of CURSOR_EXPIRED or POSSIBLE_GAP.
-    Headers: {type: object, additionalProperties: {type: string}}
+    Headers:
+      type: object
+      description: The last value of each name. A name is left out if that value is null, or is not UTF-8.
+      additionalProperties: {type: string}
+    HeaderList: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Header"}, description: "Every header, in order."}
+    Header:
+      type: object
+      description: It has value or valueBase64, or neither if it is null. Several headers may have one name.
+      required: [name]
+      properties:
+        name: {type: string}
+        value: {type: string}
+        valueBase64: {type: string, contentEncoding: base64}
+    Tombstone: {type: boolean, default: false, description: "The value is null, as opposed to empty."}
+    EventTime: {type: integer, format: int64, description: "The producer's own time, in milliseconds since 1970. Keel only carries it."}
     KeyHashes: {type: string, description: "A range's first and last key hash, in hexadecimal."}
 
     TopicSettings:
@@ -514,13 +528,18 @@ components:
         sequence: {$ref: "#/components/schemas/Count", description: The first record's number. The others follow on from it.}
     NewRecord:
       type: object
-      description: Give key or keyBase64, and value or valueBase64.
+      description: >
+        Give key or keyBase64, and value or valueBase64. A tombstone's value is empty, or left out.
+        If both headers and headerList are given, they must agree, as in a record that was read.
       properties:
         key: {type: string}
         keyBase64: {type: string, contentEncoding: base64}
         value: {type: string}
         valueBase64: {type: string, contentEncoding: base64}
         headers: {$ref: "#/components/schemas/Headers"}
+        headerList: {$ref: "#/components/schemas/HeaderList"}
+        tombstone: {$ref: "#/components/schemas/Tombstone"}
+        eventTime: {$ref: "#/components/schemas/EventTime"}
     JoinRequest:
       type: object
       required: [topics]
@@ -611,6 +630,9 @@ components:
         value: {type: string}
         valueBase64: {type: string, contentEncoding: base64}
         headers: {$ref: "#/components/schemas/Headers"}
+        headerList: {$ref: "#/components/schemas/HeaderList", description: Left out if there is no header.}
+        tombstone: {$ref: "#/components/schemas/Tombstone", description: "Left out unless it is true, and value is then empty."}
+        eventTime: {$ref: "#/components/schemas/EventTime", description: Left out unless the producer gave one.}
     Page:
       type: object
       required: [records, cursor]

@@ -117,17 +117,18 @@ function recordRow(record, onOpen) {
       { onclick: onOpen },
       h("span.muted", preciseClock(record.timestamp)),
       h("span.key", content(record.key, record.keyBase64, PREVIEW_CHARS)),
-      h("span.value", content(record.value, record.valueBase64, PREVIEW_CHARS)),
+      h("span.value", valueOf(record, PREVIEW_CHARS)),
     ),
   );
   const fields = [
     ["Id", record.id],
     ["Time", new Date(record.timestamp).toISOString()],
+    ...(record.eventTime === undefined ? [] : [["Event time", eventTimeOf(record)]]),
     ["Key", content(record.key, record.keyBase64, DETAIL_CHARS)],
-    ["Value", content(record.value, record.valueBase64, DETAIL_CHARS)],
-    ...Object.entries(record.headers)
+    ["Value", valueOf(record, DETAIL_CHARS)],
+    ...(record.headerList ?? [])
       .slice(0, MAX_ROWS)
-      .map(([name, value]) => [`Header ${name}`, content(value, null, PREVIEW_CHARS)]),
+      .map(({ name, value, valueBase64 }) => [`Header ${name}`, content(value, valueBase64, PREVIEW_CHARS)]),
   ];
   row.append(
     h(
@@ -138,8 +139,18 @@ function recordRow(record, onOpen) {
   return row;
 }
 
+function valueOf(record, maxChars) {
+  return record.tombstone ? badge("neutral", "tombstone") : content(record.value, record.valueBase64, maxChars);
+}
+
+/** A producer may give any number, also one that no date has. */
+function eventTimeOf({ eventTime }) {
+  return new Date(eventTime).toJSON() ?? `about ${eventTime.toExponential(3)} ms`;
+}
+
 function content(text, base64, maxChars) {
   const whole = text ?? base64;
+  if (whole === undefined) return badge("neutral", "null");
   return [
     text === undefined && badge("neutral", "base64"),
     highlighted(whole.slice(0, maxChars)),

@@ -10,8 +10,9 @@ import org.junit.jupiter.api.Test;
 class JsonBodyParserTest {
   @Test
   void anOverlongCharacterIsRefusedAndNotChanged() {
-    assertThat(JsonBodyParser.parse(quoted("c3b8")).asText()).isEqualTo("ø");
-    assertThatThrownBy(() -> JsonBodyParser.parse(quoted("e080af"))).hasMessageContaining("UTF-8");
+    assertThat(JsonBodyParser.parse("The body", quoted("c3b8")).asText()).isEqualTo("ø");
+    assertThatThrownBy(() -> JsonBodyParser.parse("The body", quoted("e080af")))
+        .hasMessageContaining("UTF-8");
   }
 
   private static Bytes quoted(String hex) {

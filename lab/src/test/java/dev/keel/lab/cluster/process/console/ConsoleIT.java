@@ -79,6 +79,15 @@ class ConsoleIT {
         .ok();
     BROWSER.click("Earliest");
     BROWSER.await(".record .value", List.of(markup, "base64/wA=")::equals);
+    var headers = List.of(Map.of("name", "t", "valueBase64", "/w=="), Map.of("name", "t"));
+    var deletion = Map.of("key", "sunk", "tombstone", true, "eventTime", 0, "headerList", headers);
+    var undatable = Map.of("key", "k", "value", "late", "eventTime", Long.MAX_VALUE);
+    httpScript.ask(records, Map.of("records", List.of(deletion, undatable))).ok();
+    BROWSER.click("Next");
+    BROWSER.await(".record .value", List.of("tombstone", "late")::equals);
+    BROWSER.click("sunk");
+    assertThat(BROWSER.texts(".record[open] dd"))
+        .endsWith("1970-01-01T00:00:00.000Z", "sunk", "tombstone", "base64/w==", "null");
     BROWSER.saveScreenshot("records");
     assertThat(scriptErrors()).isEmpty();
     assertThat(

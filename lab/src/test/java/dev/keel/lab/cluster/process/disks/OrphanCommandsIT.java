@@ -12,6 +12,7 @@ import dev.keel.client.Producer;
 import dev.keel.client.Reader;
 import dev.keel.client.Start;
 import dev.keel.common.Bytes;
+import dev.keel.common.Header;
 import dev.keel.common.NewRecord;
 import dev.keel.lab.benchmark.fleet.Folders;
 import dev.keel.lab.cluster.process.fixture.CommandResult;
@@ -33,7 +34,9 @@ class OrphanCommandsIT {
   private static final List<NewRecord> ORPHANS =
       List.of(
           new NewRecord(Bytes.utf8("a"), Bytes.wrap(new byte[] {'\n', -1, '\t', 0}), Map.of()),
-          new NewRecord(Bytes.utf8("a\tb"), Bytes.utf8("a3"), Map.of("currency", "EUR")));
+          NewRecord.tombstoneOf(Bytes.utf8("a\tb"))
+              .withEventTime(1)
+              .withHeaderList(List.of(Header.of("currency", "EUR"), new Header("currency", null))));
 
   @AutoClose private final DevClusterFixture cluster = DevClusterFixture.start();
 
@@ -111,8 +114,7 @@ class OrphanCommandsIT {
             .poll(10, TestProcess.PATIENCE)
             .join()
             .records()
-            .forEach(
-                record -> all.add(new NewRecord(record.key(), record.value(), record.headers())));
+            .forEach(record -> all.add(record.toNewRecord()));
       }
     }
     return all;

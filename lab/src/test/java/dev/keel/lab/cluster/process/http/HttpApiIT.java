@@ -103,7 +103,7 @@ class HttpApiIT {
 
     assertThat(record.fieldNames())
         .toIterable()
-        .containsExactly("topic", "id", "timestamp", "key", "valueBase64", "headers");
+        .containsExactly("topic", "id", "timestamp", "key", "valueBase64", "headers", "headerList");
     assertThat(record.get("key").asText()).isEqualTo("é");
     assertThat(record.get("valueBase64").asText()).isEqualTo("/wA=");
     assertThat(record.at("/headers/ship").asText()).isEqualTo("⛵");

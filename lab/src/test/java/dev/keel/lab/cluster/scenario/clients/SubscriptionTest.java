@@ -17,7 +17,9 @@ import dev.keel.client.internal.InternalClient;
 import dev.keel.common.Bytes;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
+import dev.keel.common.Header;
 import dev.keel.common.KeelException;
+import dev.keel.common.NewRecord;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
@@ -145,6 +147,20 @@ class SubscriptionTest {
             entry("keel-id", original.id().toString()),
             entry("keel-group", "billing"),
             entry("keel-error", "java.lang.IllegalStateException: no tariff"));
+  }
+
+  @Test
+  void aDeadLetterKeepsItsNullValueItsHeadersAndItsEventTime() {
+    cluster.createTopic("dead");
+    var headers = List.of(new Header("t", Bytes.wrap(new byte[] {-1})), new Header("t", null));
+    var sent = NewRecord.tombstoneOf(Bytes.utf8("a")).withHeaderList(headers).withEventTime(7);
+    cluster.await(cluster.client().producer().send("arrivals", sent));
+    subscribe(DEAD_LETTERS, failingOn(""));
+    cluster.runFor(Duration.ofSeconds(3));
+
+    ReadRecord dead = cluster.read("dead", Start.EARLIEST).records().getFirst();
+    assertThat(dead.headerList()).hasSize(6).startsWith(headers.toArray(Header[]::new));
+    assertThat(dead.toNewRecord().withHeaderList(headers)).isEqualTo(sent);
   }
 
   @Test
