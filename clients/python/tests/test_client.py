@@ -41,6 +41,11 @@ class ScriptedBroker(grpc.GenericRpcHandler):
             code, outcome = self.commit_errors.pop(0).split()
             call.set_trailing_metadata([("keel-code", code), ("keel-outcome", outcome)])
             call.abort(grpc.StatusCode.ABORTED, code)
+        if method == "DescribeGroup":
+            lag = keel_pb2.TopicLag(topic="t", members=1, records=9, ms=6, estimated=True)
+            return keel_pb2.Group(topic_lags=[lag]).SerializeToString()
+        if method == "MeasureTopic":
+            return keel_pb2.TopicSize(bytes=7, estimated=True).SerializeToString()
         if method == "Consume":
             return keel_pb2.Delivery(records=[{}], cursor="after").SerializeToString()
         return b""
@@ -66,6 +71,11 @@ class ClientTest(unittest.TestCase):
         with self.assertRaises(keel.KeelError) as raised:
             call()
         self.assertEqual(f"{raised.exception.code} {raised.exception.outcome}", expected)
+
+    def test_estimates_are_marked(self):
+        client = self.connect()
+        self.assertEqual(client.lag("billing"), [keel.TopicLag("t", 1, 9, 6, True, False)])
+        self.assertEqual(client.topic_size("t"), keel.TopicSize(7, True))
 
     def test_a_commit_that_was_sent_once_can_be_refused(self):
         consumer = self.consumer_with_a_record("INVALID_CURSOR refused")
@@ -127,10 +137,11 @@ class ClientTest(unittest.TestCase):
 
         self.assertEqual(producer.send("ship-7", "sailed").result(30), "id")
 
-    def test_none_is_not_stored_as_an_empty_key_or_value(self):
+    def test_a_key_value_or_header_of_a_wrong_type_is_not_stored(self):
         producer = self.connect().producer("arrivals")
         self.assertRaises(TypeError, producer.send, None, "docked")
-        self.assertRaises(TypeError, producer.send, "ship-7", None)
+        self.assertRaises(TypeError, producer.send, "ship-7", 7)
+        self.assertRaises(TypeError, producer.send, "ship-7", "docked", [{"name": "a", "value": "b"}])
 
 
 if __name__ == "__main__":
