@@ -5,8 +5,6 @@ import dev.keel.common.ErrorCode;
 import dev.keel.common.Header;
 import dev.keel.common.KeelException;
 import dev.keel.common.NewRecord;
-import dev.keel.protocol.segment.ProducerId;
-import dev.keel.protocol.segment.RecordOrigin;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -64,8 +62,7 @@ record RecordMetadata(
     RecordOrigin origin =
         (flags & RecordPacker.ORIGIN) == 0
             ? null
-            : new RecordOrigin(
-                new ProducerId(attributes.varint()), attributes.varint(), attributes.varint());
+            : new RecordOrigin(attributes.varint(), attributes.varint(), attributes.varint());
     // Attributes do not count in a record's size, so padding would evade its limit.
     if (attributes.hasMore()) {
       throw FieldReader.malformed();

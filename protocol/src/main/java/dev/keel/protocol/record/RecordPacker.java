@@ -3,7 +3,6 @@ package dev.keel.protocol.record;
 import dev.keel.common.Bytes;
 import dev.keel.common.Header;
 import dev.keel.common.NewRecord;
-import dev.keel.protocol.segment.RecordOrigin;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +76,7 @@ public final class RecordPacker {
       attributes.varint(flags);
       record.eventTime().ifPresent(attributes::varint);
       if (origin != null) {
-        attributes.varint(origin.producer().value());
+        attributes.varint(origin.producer());
         attributes.varint(origin.sequence());
         attributes.varint(origin.tail());
       }

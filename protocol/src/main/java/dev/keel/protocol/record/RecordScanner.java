@@ -5,7 +5,6 @@ import dev.keel.common.Header;
 import dev.keel.common.KeelException;
 import dev.keel.common.NewRecord;
 import dev.keel.protocol.keys.KeyRange;
-import dev.keel.protocol.segment.RecordOrigin;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;

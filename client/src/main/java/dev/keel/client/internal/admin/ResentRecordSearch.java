@@ -4,10 +4,10 @@ import dev.keel.client.internal.session.ClientSession;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.NewRecord;
 import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.record.RecordOrigin;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.ProducerId;
-import dev.keel.protocol.segment.RecordOrigin;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.wire.TopicRequest.FenceResends;
@@ -42,7 +42,7 @@ final class ResentRecordSearch {
 
   private record Contents(ProducerId producer, NewRecord record) {
     static Contents of(TracedRecord traced) {
-      return new Contents(traced.origin().producer(), traced.record().toNewRecord());
+      return new Contents(traced.producer(), traced.record().toNewRecord());
     }
   }
 
@@ -180,9 +180,9 @@ final class ResentRecordSearch {
   }
 
   /** An unnamed producer's numbers are only bounds, so the time must agree. */
-  private boolean precedesTail(Batch batch, RecordOrigin origin) {
+  private boolean precedesTail(Batch batch, TracedRecord traced) {
     return (readsEarlierRecords || batch.sender().isRepublisher())
-        && origin.sequence() < summary.firstSequences.getOrDefault(origin.producer(), 0L)
+        && traced.origin().sequence() < summary.firstSequences.getOrDefault(traced.producer(), 0L)
         && (batch.isNamed() || batch.timestampMillis() <= summary.timestamps.getMin());
   }
 
@@ -198,8 +198,8 @@ final class ResentRecordSearch {
   private void noteResends(Batch batch, List<TracedRecord> records, Set<Long> leftOut) {
     for (int i = 0; i < records.size(); i++) {
       RecordOrigin origin = records.get(i).origin();
-      if (origin.sequence() <= summary.lastSequences.getOrDefault(origin.producer(), 0L)
-          && !precedesTail(batch, origin)
+      if (origin.sequence() <= summary.lastSequences.getOrDefault(records.get(i).producer(), 0L)
+          && !precedesTail(batch, records.get(i))
           && !isRepublishedFromTail(batch, origin)
           && !leftOut.contains(batch.position() + i)) {
         resends

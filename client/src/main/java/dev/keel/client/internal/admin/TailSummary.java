@@ -4,7 +4,6 @@ import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.LastNamedBatch;
 import dev.keel.protocol.segment.ProducerId;
-import dev.keel.protocol.segment.RecordOrigin;
 import dev.keel.protocol.topic.OrphanedTail;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,9 +31,8 @@ final class TailSummary {
       named.put(batch.sender(), LastNamedBatch.of(batch));
     }
     for (TracedRecord traced : records) {
-      RecordOrigin origin = traced.origin();
-      firstSequences.merge(origin.producer(), origin.sequence(), Math::min);
-      lastSequences.merge(origin.producer(), origin.sequence(), Math::max);
+      firstSequences.merge(traced.producer(), traced.origin().sequence(), Math::min);
+      lastSequences.merge(traced.producer(), traced.origin().sequence(), Math::max);
       keyHashes.accept(KeyRange.hash(traced.record().key()));
     }
   }

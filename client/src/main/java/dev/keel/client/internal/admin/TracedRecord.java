@@ -2,9 +2,10 @@ package dev.keel.client.internal.admin;
 
 import dev.keel.client.ReadRecord;
 import dev.keel.client.RecordId;
+import dev.keel.protocol.record.RecordOrigin;
 import dev.keel.protocol.record.RecordScanner;
 import dev.keel.protocol.segment.Batch;
-import dev.keel.protocol.segment.RecordOrigin;
+import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.topic.OrphanedTail;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,8 +34,12 @@ public record TracedRecord(ReadRecord record, RecordOrigin origin) {
                   scanner.eventTime()),
               stored != null
                   ? stored
-                  : new RecordOrigin(batch.sender(), sequences[i], tail.beginning())));
+                  : new RecordOrigin(batch.sender().value(), sequences[i], tail.beginning())));
     }
     return traced;
+  }
+
+  ProducerId producer() {
+    return new ProducerId(origin.producer());
   }
 }

@@ -8,7 +8,7 @@ import dev.keel.client.Receipt;
 import dev.keel.client.internal.session.ClientSession;
 import dev.keel.common.Done;
 import dev.keel.common.NewRecord;
-import dev.keel.protocol.segment.RecordOrigin;
+import dev.keel.protocol.record.RecordOrigin;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;

@@ -83,6 +83,11 @@ class UnheardRestoreTest {
       known.machine().kill();
     }
     cluster.world().heal();
+    if (!brokerReturns) {
+      cluster.runFor(Duration.ofSeconds(10));
+      cluster.giveUp(known);
+      cluster.acceptPossibleGaps();
+    }
     cluster.runFor(Duration.ofSeconds(30));
     return topic;
   }

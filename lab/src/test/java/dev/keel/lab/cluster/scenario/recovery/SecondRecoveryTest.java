@@ -152,7 +152,8 @@ class SecondRecoveryTest {
     do {
       cluster.await(cluster.admin().splitAllVnodes());
       cluster.runFor(Duration.ofSeconds(30));
-    } while (history.replicas().containsAll(holders) || history.replicas().containsAll(witnesses));
+    } while (history.replicas().containsAll(holders)
+        || !Collections.disjoint(history.replicas(), witnesses));
     history.replicas().stream().limit(survivor ? 2 : 3).forEach(lost -> lost.machine().kill());
     if (!audited) {
       witnesses.forEach(SimBroker::start);

@@ -1,5 +1,6 @@
 package dev.keel.lab.cluster.scenario.vnodes;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,7 @@ import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.Mark;
+import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.Era;
 import dev.keel.protocol.cluster.LeaderHint;
@@ -199,6 +201,18 @@ class RootRecoveryTest {
   @Reaches(Mark.ROOT_RECOVERY_FOLLOWS_AN_UNFINISHED_ONE)
   void twoOperatorsAtOnceLeaveOneRoot() {
     story.lose();
+    // The first recovery has most of its promises when the second begins.
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              if (LostRoot.isTo(story.survivors().getLast(), sent)
+                  && Frame.CODEC.decode(sent.frame()) instanceof Frame.Call call
+                  && call.request() instanceof Request.SurveyRoot survey
+                  && survey.promise() != null) {
+                sent.hold(ofSeconds(1));
+              }
+            });
     SimClient operators = cluster.newClient();
     List<Result<RootRecoveryPlan>> answers = new ArrayList<>();
     operators
@@ -211,12 +225,14 @@ class RootRecoveryTest {
                       operators.network(),
                       cluster.bootstrapToken(),
                       PeerDirectory.of(() -> null));
-              story
-                  .survivors()
-                  .subList(0, 2)
-                  .forEach(
-                      broker ->
-                          pool.call(broker.address(), new Request.RecoverRoot(true), answers::add));
+              for (int i = 0; i < 2; i++) {
+                Address broker = story.survivors().get(i).address();
+                operators
+                    .loop()
+                    .schedule(
+                        ofMillis(500L * i),
+                        () -> pool.call(broker, new Request.RecoverRoot(true), answers::add));
+              }
             });
     cluster.runUntil(() -> answers.size() == 2);
     assertThat(answers).filteredOn(Result.Ok.class::isInstance).hasSizeLessThan(2);
