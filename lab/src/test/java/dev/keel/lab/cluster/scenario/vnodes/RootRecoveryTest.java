@@ -209,7 +209,7 @@ class RootRecoveryTest {
               if (LostRoot.isTo(story.survivors().getLast(), sent)
                   && Frame.CODEC.decode(sent.frame()) instanceof Frame.Call call
                   && call.request() instanceof Request.SurveyRoot survey
-                  && survey.promise() != null) {
+                  && Era.FIRST.next().equals(survey.promise())) {
                 sent.hold(ofSeconds(1));
               }
             });
