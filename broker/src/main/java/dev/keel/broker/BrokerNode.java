@@ -188,7 +188,8 @@ public final class BrokerNode {
                     authenticator,
                     settings.metadata(),
                     new ControlRequestForwarder(dataLoop, controlLoop, control::get)::forward,
-                    peer -> controlLoop.execute(() -> control.get().compareMapsWith(peer))));
+                    peer -> controlLoop.execute(() -> control.get().compareMapsWith(peer)),
+                    named -> controlLoop.execute(() -> control.get().tenureSuperseded(named))));
   }
 
   /**

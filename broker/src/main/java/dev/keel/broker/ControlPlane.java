@@ -30,6 +30,7 @@ import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Era;
 import dev.keel.protocol.cluster.ReplicaMove;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.wire.BetweenBrokers;
@@ -237,6 +238,10 @@ final class ControlPlane implements RpcHandler {
 
   void compareMapsWith(DiskId peer) {
     membership.compareMapsWith(peer);
+  }
+
+  void tenureSuperseded(Tenure named) {
+    membership.tenureSuperseded(named);
   }
 
   Connection.Handler accept(Connection connection) {

@@ -32,6 +32,7 @@ import dev.keel.protocol.cluster.ClusterLineage;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.SegmentId;
@@ -99,6 +100,7 @@ final class DataPlane implements RpcHandler {
   private final RpcHandler control;
   private final SegmentStore store;
   private final VnodeRouter router;
+  private final DataContext context;
   private final SegmentWriters writers;
   private final ReplicaRequestHandler replicaHandler;
   private final DamageReporter damage;
@@ -118,6 +120,7 @@ final class DataPlane implements RpcHandler {
    * @param onReleased runs once this disk, if it was given up, has nothing left to export
    * @param control takes the requests that are not about records
    * @param onOtherRing takes a broker whose ring differs from this one's
+   * @param onSuperseded takes a tenure of this disk that a segment names, and that is after its own
    */
   DataPlane(
       Loop loop,
@@ -133,7 +136,8 @@ final class DataPlane implements RpcHandler {
       Authenticator authenticator,
       MetadataSettings metadata,
       RpcHandler control,
-      Consumer<DiskId> onOtherRing) {
+      Consumer<DiskId> onOtherRing,
+      Consumer<Tenure> onSuperseded) {
     PeerDirectory directory = PeerDirectory.of(() -> view);
     var secret = authenticator.peerSecret();
     this.peers =
@@ -153,11 +157,12 @@ final class DataPlane implements RpcHandler {
     this.store = store;
     this.router = new VnodeRouter(loop, leaders, new RetryBudget(loop));
     router.onOtherRing((broker, request) -> onOtherRing.accept(broker));
-    DataContext context =
+    this.context =
         new DataContext(
             loop,
             identity.disk(),
             identity.boot(),
+            () -> requireNonNull(view),
             store,
             durableWatermarks,
             peers,
@@ -166,10 +171,12 @@ final class DataPlane implements RpcHandler {
             traffic,
             metadata.maxSegmentRecords());
     this.writers = new SegmentWriters(context);
-    this.replicaHandler = new ReplicaRequestHandler(context, writers, identity.recentBoots());
+
     this.auditor =
         new CopyAuditor(context, writers, lastAudit, new GivenUpDiskRelease(context, onReleased));
     this.sweeper = new CopySweeper(context, writers, auditor);
+    this.replicaHandler = new ReplicaRequestHandler(context, writers, identity, onSuperseded);
+
     this.damage = new DamageReporter(context, writers);
     this.subscriptions = new Subscriptions(context, writers, new EndSigner(authenticator));
     this.produces = new FairQueue(loop, TURN_BYTES, RequestWaits.DATA_QUEUE);
@@ -387,24 +394,27 @@ final class DataPlane implements RpcHandler {
       case DataRequest.Forward<?> forward -> forward(caller, forward, map, done);
       case CompleteCopy completeCopy -> {
         auditor.keep(completeCopy.id());
-        replicaHandler.completeCopy(completeCopy, completeCopy.replyTo(done));
+        replicaHandler.completeCopy(completeCopy, replyTo(completeCopy, done));
       }
       case DataRequest.Sweep<?> sweep -> sweeper.answer(sweep, done);
       case DataRequest.Describe describe ->
           replicaHandler.describe(describe.descriptor(), describe.replyTo(done));
       case DataRequest.StoreSettings change ->
           replicaHandler.storeSettings(change, change.replyTo(done));
-      case DataRequest.AuditCopy audit -> auditor.audit(audit.id(), audit.replyTo(done));
+      case DataRequest.AuditCopy audit -> auditor.audit(audit.id(), replyTo(audit, done));
       case DataRequest.MeasureCopies measure ->
           replicaHandler.measureCopies(measure, measure.replyTo(done));
       case DataRequest.ConfirmCopies confirm ->
           replicaHandler.confirmCopies(confirm, confirm.replyTo(done));
-      case DeleteCopy deleteCopy -> replicaHandler.deleteCopy(deleteCopy, deleteCopy.replyTo(done));
+      case DeleteCopy deleteCopy ->
+          replicaHandler.deleteCopy(deleteCopy, replyTo(deleteCopy, done));
       case ReadCopy readCopy -> replicaHandler.readCopy(readCopy, readCopy.replyTo(done));
       case DropPermits drop -> subscriptions.dropPermits(drop.groups(), drop.replyTo(done));
       case DataRequest.SaveWatermarks save ->
           replicaHandler.saveWatermarks(save, save.replyTo(done));
       case DataRequest.CheckWatermarks check -> checkWatermarks(check, check.replyTo(done));
+      case DataRequest.CheckTenure check ->
+          check.replyTo(done).ok(replicaHandler.checkTenure(check));
       case DataRequest.SeekEach seeks -> replicaHandler.seekEach(seeks, seeks.replyTo(done));
       case DataRequest.GetCopyEnd get ->
           get.replyTo(done).ok(new DataRequest.GetCopyEnd.End(store.end(get.segment())));
@@ -418,6 +428,10 @@ final class DataPlane implements RpcHandler {
       case DataRequest.ReadClock read ->
           read.replyTo(done).ok(new DataRequest.ReadClock.Time(loop.wallMillis()));
     }
+  }
+
+  private Callback<Done> replyTo(DataRequest.ReplicaTask task, Callback<?> done) {
+    return done.delegateFailure(flushed -> task.replyTo(done).ok(context.progress()));
   }
 
   private <R> void forward(

@@ -49,11 +49,16 @@ public enum Mark {
 
   /** An attempt at a seal failed, as for want of a quorum. */
   SEAL_IS_RETRIED,
+  /** A majority has answered a fence, but one of them in a tenure that is not admitted. */
+  SEAL_WAITS_FOR_A_SILENT_REPLICA,
 
   /** A seal copied records to a replica, so that a majority holds all up to the end. */
   SEAL_FILLS_A_SHORTER_COPY,
 
   // Repairs.
+
+  /** A disk's new tenure was not known to have its sealed copies, so it was asked about each. */
+  SEALED_COPIES_ARE_VERIFIED,
 
   /** A writer refused to drop a follower that its segment could not do without. */
   WRITER_KEEPS_A_NEEDED_FOLLOWER,

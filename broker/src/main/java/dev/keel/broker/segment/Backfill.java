@@ -54,10 +54,13 @@ final class Backfill {
     }
   }
 
-  /** Fills a copy ahead of those that are queued, since a seal may be waiting for it. */
-  void prioritize(CopyFetcher.Target target) {
+  /**
+   * Fills a copy ahead of those that are queued, since a seal may be waiting for it. If a fill is
+   * under way already, {@code done} never runs.
+   */
+  void prioritize(CopyFetcher.Target target, Callback<Done> done) {
     if (!jobs.containsKey(target.segment())) {
-      fill(target, Callback.ignore());
+      fill(target, done);
     }
     if (queued.contains(target.segment())) {
       queued.addFirst(target.segment());

@@ -3,7 +3,11 @@ package dev.keel.broker.segment;
 import dev.keel.broker.identity.DurableWatermarks;
 import dev.keel.broker.monitoring.TrafficMetrics;
 import dev.keel.protocol.cluster.Boot;
+import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.DiskProgress;
+import dev.keel.protocol.cluster.FlushWatermark;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.SegmentDescriptor;
 import dev.keel.runtime.Loop;
@@ -11,6 +15,7 @@ import dev.keel.runtime.rpc.ConnectionPool;
 import dev.keel.runtime.rpc.ForwardingCaller;
 import dev.keel.runtime.rpc.VnodeRouter;
 import dev.keel.storage.SegmentStore;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +28,7 @@ public record DataContext(
     Loop loop,
     DiskId self,
     Boot boot,
+    Supplier<ClusterView> view,
     SegmentStore store,
     DurableWatermarks watermarks,
     ConnectionPool peers,
@@ -30,6 +36,16 @@ public record DataContext(
     VnodeRouter router,
     TrafficMetrics traffic,
     long maxSegmentRecords) {
+  /** This broker's own, which never changes while it runs. */
+  Tenure tenure() {
+    return view.get().tenureOf(self);
+  }
+
+  /** It covers every change whose flush this loop has heard of. */
+  public DiskProgress progress() {
+    return new DiskProgress(tenure(), new FlushWatermark(self, boot, store.journalUnits()));
+  }
+
   /** Stores a descriptor beside its copy, unless that has one with the same or later settings. */
   void describe(SegmentDescriptor descriptor) {
     SegmentId segment = descriptor.segment().id();

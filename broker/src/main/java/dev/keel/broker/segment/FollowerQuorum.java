@@ -46,8 +46,18 @@ final class FollowerQuorum {
         if (follower.sent < writer.end()) {
           follower.replicator.markLagging(follower);
         }
+        follower.replicator.noteTenure(follower.tenure());
       }
     }
+    noteTenures();
+  }
+
+  /**
+   * Has each follower that has begun a new tenure caught up and admitted, even if the segment is
+   * idle.
+   */
+  void noteTenures() {
+    followers.forEach(follower -> follower.noteTenure(follower.replicator.tenure()));
   }
 
   List<DiskId> disks() {
@@ -66,7 +76,7 @@ final class FollowerQuorum {
     return followers.size() >= majority
         && followers.stream()
             .filter(other -> !other.isOn(disk))
-            .allMatch(other -> other.flushed >= position && other.replicator.acceptsAppends());
+            .allMatch(other -> other.flushed >= position && other.counts());
   }
 
   void drop(DiskId disk) {
@@ -98,10 +108,10 @@ final class FollowerQuorum {
     return lowest;
   }
 
-  /** Whether no follower is missing, down or full. */
-  boolean allAcceptAppends() {
+  /** Whether no follower is missing, down, full or waiting to be admitted. */
+  boolean allCount() {
     for (FollowerProgress follower : followers) {
-      if (!follower.replicator.acceptsAppends()) {
+      if (!follower.counts()) {
         return false;
       }
     }

@@ -6,7 +6,7 @@ import java.util.List;
 
 /** How far one replica of a segment has got, which may be the writer's own copy. */
 class ReplicaProgress {
-  /** The position up to which it has flushed, while not fenced. */
+  /** The position up to which it has flushed, in admitted tenures and while not fenced. */
   long flushed;
 
   /** Up to here it has also flushed the watermark of each record's other holder. */

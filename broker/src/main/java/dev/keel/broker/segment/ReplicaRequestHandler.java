@@ -1,15 +1,20 @@
 package dev.keel.broker.segment;
 
+import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.Mark;
-import dev.keel.protocol.cluster.BootHistory;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.FlushWatermark;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.SegmentDescriptor;
+import dev.keel.protocol.wire.DataRequest.CheckTenure;
 import dev.keel.protocol.wire.DataRequest.CompleteCopy;
 import dev.keel.protocol.wire.DataRequest.ConfirmCopies;
 import dev.keel.protocol.wire.DataRequest.DeleteCopy;
@@ -25,10 +30,13 @@ import dev.keel.protocol.wire.DataRequest.StoreSettings;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.storage.SegmentStore;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Handles the requests that this broker gets as a replica: to replicate, fence, complete, read and
@@ -36,17 +44,29 @@ import java.util.OptionalLong;
  */
 public final class ReplicaRequestHandler {
 
+  private static final Failure BEING_REPAIRED =
+      Failure.refused(ErrorCode.UNAVAILABLE, "This broker's copy of the segment is being mended.");
+
   private final DataContext context;
   private final SegmentStore store;
   private final SegmentWriters writers;
-  private final BootHistory boots;
+  private final DiskIdentity identity;
+  private final Consumer<Tenure> onSuperseded;
   private final CopyFetcher copyFetcher;
   private final Backfill backfill;
   private final RepairReadQueue repairReadQueue;
   private final DeletionCheck deletionCheck;
 
-  public ReplicaRequestHandler(DataContext context, SegmentWriters writers, BootHistory boots) {
-    this.boots = boots;
+  /** The damaged copies whose last repair for a seal found no replica with the missing records. */
+  private final Set<SegmentId> beyondRepair = new HashSet<>();
+
+  public ReplicaRequestHandler(
+      DataContext context,
+      SegmentWriters writers,
+      DiskIdentity identity,
+      Consumer<Tenure> onSuperseded) {
+    this.onSuperseded = onSuperseded;
+    this.identity = identity;
     this.context = context;
     this.store = context.store();
     this.writers = writers;
@@ -57,6 +77,7 @@ public final class ReplicaRequestHandler {
   }
 
   public void replicate(Replicate request, Callback<Replicate.Rejections> done) {
+    noteNamed(request.tenure());
     long bytes = 0;
     for (Replicate.Append append : request.appends()) {
       bytes += CopyFetcher.recordBytes(append.batches());
@@ -85,7 +106,7 @@ public final class ReplicaRequestHandler {
             new Replicate.Rejection(fenced, Math.max(append.start(), store.end(append.segment()))));
       }
     }
-    store.afterFlush(() -> done.ok(new Replicate.Rejections(rejections)));
+    store.afterFlush(() -> done.ok(new Replicate.Rejections(rejections, context.tenure())));
   }
 
   public void saveWatermarks(SaveWatermarks request, Callback<Done> done) {
@@ -109,11 +130,20 @@ public final class ReplicaRequestHandler {
     OptionalLong damagedEnd = store.damagedEnd(segment.id());
     if (damagedEnd.isPresent()) {
       Mark.FENCE_FINDS_A_DAMAGED_COPY.reach();
-      backfill.prioritize(target(segment, damagedEnd.getAsLong(), segment.placement().replicas()));
-      done.refuse(ErrorCode.UNAVAILABLE, "This broker's copy of the segment is being mended.");
+
+      done.fail(beyondRepair.remove(segment.id()) ? Fence.BEYOND_REPAIR : BEING_REPAIRED);
+      backfill.prioritize(
+          target(segment, damagedEnd.getAsLong(), segment.placement().replicas()),
+          result -> {
+            if (result instanceof Result.Failed<Done>(var failure)
+                && failure.code() == ErrorCode.MOVED) {
+              beyondRepair.add(segment.id());
+            }
+          });
     } else {
       CopySummary summary = store.summary(segment.id());
-      store.afterFlush(() -> done.ok(new Fence.Fenced(summary, boots)));
+      store.afterFlush(
+          () -> done.ok(new Fence.Fenced(summary, identity.recentBoots(), context.tenure())));
     }
   }
 
@@ -130,6 +160,7 @@ public final class ReplicaRequestHandler {
    * That holds for those of a damaged version too, which the {@link DamageReporter} releases.
    */
   public void completeCopy(CompleteCopy request, Callback<Done> done) {
+    beyondRepair.remove(request.id());
     fence(request.id());
     deletionCheck.onWanted(request.id());
     backfill.fill(
@@ -190,6 +221,13 @@ public final class ReplicaRequestHandler {
     store.afterFlush(() -> done.ok(new ConfirmCopies.Complete(complete)));
   }
 
+  public CheckTenure.Checked checkTenure(CheckTenure request) {
+    noteNamed(request.admitted());
+    FlushWatermark flushed = request.flushed();
+    return new CheckTenure.Checked(
+        context.progress(), flushed != null && !identity.isBehind(flushed));
+  }
+
   public void readCopy(ReadCopy request, Callback<ReadCopy.Batches> done) {
     repairReadQueue.submit(
         request,
@@ -234,6 +272,12 @@ public final class ReplicaRequestHandler {
               positions.add(found.position());
               seekRest(request, positions, done);
             }));
+  }
+
+  private void noteNamed(Tenure named) {
+    if (named.isAfter(context.tenure())) {
+      onSuperseded.accept(named);
+    }
   }
 
   private void fence(SegmentId segment) {

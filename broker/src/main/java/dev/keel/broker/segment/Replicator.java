@@ -3,6 +3,7 @@ package dev.keel.broker.segment;
 import dev.keel.broker.limits.MessageSizes;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Batch;
@@ -45,6 +46,7 @@ final class Replicator {
   private final DataContext context;
   private final DiskId disk;
   private final LongSupplier uncommittedBytes;
+  private final Runnable onNewTenure;
   private final Deferred sending;
   private final Deferred catchingUp;
   private final SequencedSet<FollowerProgress> lagging = new LinkedHashSet<>();
@@ -54,6 +56,7 @@ final class Replicator {
 
   private List<FollowerProgress> senders = new ArrayList<>();
   private List<Replicate.Append> appends = new ArrayList<>();
+  private Tenure tenure;
   private int unsentBytes;
   private long inFlightBytes;
   private long answeredPromptlyNanos;
@@ -62,10 +65,13 @@ final class Replicator {
   private boolean full;
   private boolean late;
 
-  Replicator(DataContext context, DiskId disk, LongSupplier uncommittedBytes) {
+  Replicator(
+      DataContext context, DiskId disk, LongSupplier uncommittedBytes, Runnable onNewTenure) {
+    this.onNewTenure = onNewTenure;
     this.uncommittedBytes = uncommittedBytes;
     this.context = context;
     this.disk = disk;
+    this.tenure = context.view().get().tenureOf(disk);
     this.answeredPromptlyNanos = context.loop().nanoTime();
     this.sending = new Deferred(context.loop(), this::sendIfFewInFlight);
     this.catchingUp = new Deferred(context.loop(), this::catchUp);
@@ -117,6 +123,18 @@ final class Replicator {
     return disk;
   }
 
+  /** The follower's latest that a reply, a placement or gossip has shown. */
+  Tenure tenure() {
+    return tenure;
+  }
+
+  void noteTenure(Tenure seen) {
+    if (seen.isAfter(tenure)) {
+      tenure = seen;
+      onNewTenure.run();
+    }
+  }
+
   void remove(FollowerProgress follower) {
     follower.removed = true;
     lagging.remove(follower);
@@ -164,7 +182,7 @@ final class Replicator {
       return;
     }
     List<FollowerProgress> followers = senders;
-    Replicate request = new Replicate(appends);
+    Replicate request = new Replicate(appends, tenure);
     int bytes = unsentBytes;
     senders = new ArrayList<>();
     appends = new ArrayList<>();
@@ -205,30 +223,31 @@ final class Replicator {
 
   private void onReply(
       List<FollowerProgress> followers, Replicate request, Replicate.Rejections rejections) {
+    noteTenure(rejections.tenure());
+    if (!rejections.tenure().equals(tenure)) {
+      onSendFailed(followers); // A superseded tenure speaks for nobody.
+      return;
+    }
     // Writers advance only after the whole reply is processed, so readers get one delivery.
     List<SegmentWriter> moved = new ArrayList<>(followers.size());
     for (int i = 0; i < followers.size(); i++) {
       FollowerProgress follower = followers.get(i);
+      follower.noteTenure(tenure);
       Replicate.Rejection rejection = rejections.byIndex().get(i);
       if (rejection == null) {
-        follower.flushed =
-            Math.max(follower.flushed, request.appends().get(i).batches().getLast().end());
+        follower.noteFlushed(request.appends().get(i).batches().getLast().end());
         moved.add(follower.writer);
       } else if (rejection.fenced()) {
         follower.writer.abandon();
       } else {
-        follower.sent = rejection.end();
-        markLagging(follower);
+        follower.rewindTo(rejection.end());
       }
     }
     moved.forEach(SegmentWriter::advance);
   }
 
   private void onSendFailed(List<FollowerProgress> followers) {
-    for (FollowerProgress follower : followers) {
-      follower.sent = follower.flushed;
-      markLagging(follower);
-    }
+    followers.forEach(FollowerProgress::rewind);
     pause();
   }
 
@@ -257,7 +276,7 @@ final class Replicator {
         .loop()
         .schedule(
             DiskFullRetries.FOLLOWER_PROBE,
-            () -> context.peers().call(disk, new Replicate(List.of()), answered));
+            () -> context.peers().call(disk, new Replicate(List.of(), tenure), answered));
   }
 
   private void pause() {

@@ -223,8 +223,16 @@ final class SegmentWriter implements SegmentTail {
     return stopping ? List.of() : quorum.disks();
   }
 
+  void noteTenures() {
+    quorum.noteTenures();
+  }
+
+  void requestAdmission(FollowerProgress follower) {
+    owner.admissionRequests().add(follower);
+  }
+
   boolean hasUnavailableFollower() {
-    return !quorum.allAcceptAppends();
+    return !quorum.allCount();
   }
 
   boolean isMajorityUnreachable() {
@@ -265,7 +273,7 @@ final class SegmentWriter implements SegmentTail {
     }
     // Waiting for the slowest replica is mostly quicker than a flush of the watermarks, and than
     // asking the gate, since a permit covers only what every follower has.
-    boolean awaitsAll = !closed && quorum.allAcceptAppends();
+    boolean awaitsAll = !closed && quorum.allCount();
     if (!closed && committed < flushedOnMajority && (!awaitsAll || isOneLate())) {
       quorum.witness(committed, flushedOnMajority);
       revivalCheck.confirm(flushedOnMajority);

@@ -21,6 +21,7 @@ import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest.DropFollower;
 import dev.keel.protocol.wire.DataRequest.Open;
 import dev.keel.protocol.wire.DataRequest.Produce;
+import dev.keel.runtime.Deferred;
 import dev.keel.runtime.rpc.ConnectionPool;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -43,10 +44,12 @@ public final class SegmentWriters implements ConnectionPool.Listener {
   private final LoadShedder shedder;
   private final LoadReporter loads;
   private final AppendAdmission admission;
+  private final FollowerAdmissionRequests admissionRequests;
   private final RepairRateLimiter followerDropLimiter;
   private final AnnouncementTimer announcementTimer;
   private final TimestampClock clock;
   private final DataLoopStalls stalls;
+  private final Deferred notingTenures;
   private Map<DiskId, BrokerLiveness> liveness = Map.of();
   private long uncommittedBytes;
 
@@ -57,10 +60,13 @@ public final class SegmentWriters implements ConnectionPool.Listener {
     this.admission =
         new AppendAdmission(
             context.loop(), context.store()::isOverloaded, context.store()::reserveFor);
+    this.admissionRequests = new FollowerAdmissionRequests(context);
     this.followerDropLimiter = new RepairRateLimiter(context.loop());
     this.announcementTimer = new AnnouncementTimer(context.loop());
     this.clock = new TimestampClock(context.loop(), context.self(), context.peers());
     this.stalls = new DataLoopStalls(context.loop(), () -> abandonAll(writer -> true));
+    this.notingTenures =
+        new Deferred(context.loop(), () -> writing.values().forEach(SegmentWriter::noteTenures));
     context.peers().listen(this);
   }
 
@@ -154,6 +160,7 @@ public final class SegmentWriters implements ConnectionPool.Listener {
   public void update(ClusterView view) {
     shedder.update(view);
     liveness = view.liveness();
+    replicators.forEach((disk, replicator) -> replicator.noteTenure(view.tenureOf(disk)));
   }
 
   /** The load to gossip. */
@@ -241,6 +248,10 @@ public final class SegmentWriters implements ConnectionPool.Listener {
     return requireNonNullElse(followersAtRecovery.remove(segment), List.of());
   }
 
+  FollowerAdmissionRequests admissionRequests() {
+    return admissionRequests;
+  }
+
   AnnouncementTimer announcementTimer() {
     return announcementTimer;
   }
@@ -255,7 +266,8 @@ public final class SegmentWriters implements ConnectionPool.Listener {
 
   Replicator replicatorTo(DiskId disk) {
     return replicators.computeIfAbsent(
-        disk, unused -> new Replicator(context, disk, () -> uncommittedBytes));
+        disk,
+        unused -> new Replicator(context, disk, () -> uncommittedBytes, notingTenures::request));
   }
 
   WatermarkBarrier barrierAt(DiskId disk) {
@@ -281,7 +293,8 @@ public final class SegmentWriters implements ConnectionPool.Listener {
 
   private boolean isMine(Segment segment) {
     return segment.placement().writer().equals(context.self())
-        && segment.placement().boot().equals(context.boot());
+        && segment.placement().boot().equals(context.boot())
+        && segment.placement().tenureOf(context.self()).equals(context.tenure());
   }
 
   private boolean isMajorityUnreachable(Placement placement) {

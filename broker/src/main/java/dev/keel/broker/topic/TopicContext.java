@@ -8,6 +8,7 @@ import dev.keel.common.Done;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.rpc.ConnectionPool;
@@ -32,6 +33,22 @@ public record TopicContext(
     Supplier<ClusterView> view) {
   public ClusterMap map() {
     return view.get().map();
+  }
+
+  /**
+   * As gossip has it. A broker that has been away since this one started is known only to the
+   * vnode.
+   */
+  public Tenure tenureOf(DiskId disk) {
+    Tenure heard = view.get().tenureOf(disk);
+    return heard.equals(Tenure.FIRST) ? topics.holders().of(disk).tenure() : heard;
+  }
+
+  /**
+   * Whether the copies of sealed segments that a disk has completed are known to be there still.
+   */
+  public boolean countsSealedCopiesOf(DiskId disk) {
+    return topics.holders().of(disk).admits(tenureOf(disk));
   }
 
   /** The same connections, and a way round those that are cut. */

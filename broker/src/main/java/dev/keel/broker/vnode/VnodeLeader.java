@@ -225,6 +225,8 @@ final class VnodeLeader {
           topicLeader.findNeededCopies(find, find.replyTo(done));
       case VnodeRequest.CheckDeletions check ->
           TakenBackDeletions.find(topicContext, check, check.replyTo(done));
+      case VnodeRequest.AdmitFollowers admit ->
+          topicLeader.admitFollowers(admit, admit.replyTo(done));
       case ReportDamage report -> topicLeader.reportDamage(report, report.replyTo(done));
       case ReportLoad report -> {
         topicLeader.reportLoad(report.loads());

@@ -185,8 +185,7 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
   }
 
   private Result<Done> skipCounters(Term term) {
-    long floor = topics.counterFloor() + COUNTER_SKIP;
-    topics.skipCountersTo(floor);
+    long floor = topics.skipCountersBy(COUNTER_SKIP);
     groups = groups.restart(group -> true, new Generation(floor));
     termOfLastSkip = term;
     return APPLIED;

@@ -121,7 +121,7 @@ final class AgedVnode {
     ReplicaTaskQueues tasks = state.topics().replicaTasks();
     for (DiskId replica : tasks.replicasWithTasks()) {
       List.copyOf(tasks.tasksOf(replica))
-          .forEach(task -> apply(new TopicCommand.FinishReplicaTask(replica, task)));
+          .forEach(task -> apply(new TopicCommand.FinishReplicaTask(replica, task, null)));
     }
   }
 

@@ -2,16 +2,20 @@ package dev.keel.protocol.wire;
 
 import dev.keel.common.Bytes;
 import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.BootHistory;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.DiskProgress;
 import dev.keel.protocol.cluster.FlushWatermark;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.record.BatchFlags;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.AcknowledgedEnd;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.CopySummary;
@@ -86,10 +90,18 @@ public sealed interface DataRequest<R> extends Request<R> {
     }
   }
 
-  /** All that one writing broker has for one follower. It is answered once that is flushed. */
+  /**
+   * All that one writing broker has for one follower. It is answered once that is flushed.
+   *
+   * @param tenure the follower's latest that the writer knows of
+   */
   @Tag(103)
-  record Replicate(List<Append> appends)
+  record Replicate(List<Append> appends, Tenure tenure)
       implements DataRequest<Replicate.Rejections>, BetweenBrokers {
+    public Replicate(List<Append> appends) {
+      this(appends, Tenure.FIRST);
+    }
+
     /** The encoded {@link SegmentDescriptor} goes with a segment's first batch only. */
     public record Append(SegmentId segment, long start, List<Batch> batches, Bytes descriptor) {
       public Append(SegmentId segment, long start, List<Batch> batches) {
@@ -102,8 +114,8 @@ public sealed interface DataRequest<R> extends Request<R> {
      */
     public record Rejection(boolean fenced, long end) {}
 
-    /** The appends that were not taken, by their index. */
-    public record Rejections(Map<Integer, Rejection> byIndex) {}
+    /** The appends that were not taken, by their index, and the tenure that took the others. */
+    public record Rejections(Map<Integer, Rejection> byIndex, Tenure tenure) {}
   }
 
   /** Has the writer open its segment, if it has not, and report its progress. */
@@ -130,7 +142,12 @@ public sealed interface DataRequest<R> extends Request<R> {
   /** Has a replica flush a fence, and then say what it holds, unless that is damaged. */
   @Tag(107)
   record Fence(Segment segment) implements DataRequest<Fence.Fenced>, BetweenBrokers {
-    public record Fenced(CopySummary copy, BootHistory witness) {}
+    public static final Failure BEYOND_REPAIR =
+        Failure.refused(
+            ErrorCode.UNAVAILABLE,
+            "This broker's copy of the segment is damaged, and no replica has the rest.");
+
+    public record Fenced(CopySummary copy, BootHistory witness, Tenure tenure) {}
   }
 
   /**
@@ -155,7 +172,7 @@ public sealed interface DataRequest<R> extends Request<R> {
   }
 
   /** A task that a vnode keeps in its Raft log until a replica has done it. */
-  sealed interface ReplicaTask extends DataRequest<Done>, BetweenBrokers {
+  sealed interface ReplicaTask extends DataRequest<DiskProgress>, BetweenBrokers {
     SegmentId id();
   }
 
@@ -165,13 +182,14 @@ public sealed interface DataRequest<R> extends Request<R> {
    */
   @Tag(109)
   record CompleteCopy(SegmentId id, long start, long end, List<DiskId> replicas)
-      implements DataRequest<Done>, ReplicaTask {}
+      implements DataRequest<DiskProgress>, ReplicaTask {}
 
   /**
    * Deletes a copy, and those of all the topic's segments with a number below {@code lowestKept}.
    */
   @Tag(110)
-  record DeleteCopy(SegmentId id, long lowestKept) implements DataRequest<Done>, ReplicaTask {
+  record DeleteCopy(SegmentId id, long lowestKept)
+      implements DataRequest<DiskProgress>, ReplicaTask {
     private static final long ABOVE_ALL_NUMBERS = 1L << 62;
 
     /** A broker keeps only {@code lowestKept} of a deleted topic, so that has the entry's term. */
@@ -200,6 +218,13 @@ public sealed interface DataRequest<R> extends Request<R> {
   @Tag(170)
   record SaveWatermarks(List<FlushWatermark> relayed)
       implements DataRequest<Done>, BetweenBrokers {}
+
+  /** Asks for a disk's tenure, and whether it still has all that it had flushed by a watermark. */
+  @Tag(155)
+  record CheckTenure(Tenure admitted, @Nullable FlushWatermark flushed)
+      implements DataRequest<CheckTenure.Checked>, BetweenBrokers {
+    public record Checked(DiskProgress now, boolean hasAll) {}
+  }
 
   /** Reads whole batches of a replica's copy. Unless it is urgent, it may wait for its turn. */
   @Tag(112)
@@ -282,7 +307,7 @@ public sealed interface DataRequest<R> extends Request<R> {
    * request is harmless.
    */
   @Tag(130)
-  record AuditCopy(SegmentId id) implements DataRequest<Done>, ReplicaTask {}
+  record AuditCopy(SegmentId id) implements DataRequest<DiskProgress>, ReplicaTask {}
 
   /** Fences a replica's copies of sealed segments, and asks where each ends. */
   @Tag(138)

@@ -14,6 +14,7 @@ import dev.keel.protocol.search.GroupHit;
 import dev.keel.protocol.search.GroupState;
 import dev.keel.protocol.search.SearchQuery;
 import dev.keel.protocol.search.TopicHit;
+import dev.keel.protocol.segment.FollowerTenure;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
@@ -135,6 +136,14 @@ public sealed interface VnodeRequest<R> extends Request<R>
      * The indexes of the permits that are revoked: at least one. The rest must be requested again.
      */
     public record Revoked(List<Integer> indexes) {}
+  }
+
+  /** Asks, for a writer, that new tenures of its segments' followers be admitted. */
+  @Tag(455)
+  record AdmitFollowers(VnodeId vnode, long lastHash, List<FollowerTenure> followers)
+      implements ById<AdmitFollowers.Refusals>, BetweenBrokers {
+    /** The indexes of those that never will be, since their segments' seals have begun. */
+    public record Refusals(List<Integer> indexes) {}
   }
 
   /** Reports the load of the segments that are not quiet. */

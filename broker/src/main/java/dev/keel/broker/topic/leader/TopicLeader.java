@@ -13,6 +13,7 @@ import dev.keel.broker.topic.locate.SizeQuery;
 import dev.keel.broker.topic.placement.ClusterFitness;
 import dev.keel.broker.topic.placement.SegmentPlacer;
 import dev.keel.broker.topic.repair.DamagedCopyRepair;
+import dev.keel.broker.topic.repair.FollowerAdmission;
 import dev.keel.broker.topic.repair.FollowerReplacement;
 import dev.keel.broker.topic.repair.IdleSegmentBalancer;
 import dev.keel.broker.topic.repair.LostSegments;
@@ -22,6 +23,7 @@ import dev.keel.broker.topic.repair.RemovedDiskCleanup;
 import dev.keel.broker.topic.repair.ReplicaCensus;
 import dev.keel.broker.topic.repair.ReplicaTaskRunner;
 import dev.keel.broker.topic.repair.ReplicationStatus;
+import dev.keel.broker.topic.repair.SealedCopyAdmission;
 import dev.keel.broker.topic.repair.SegmentRereplicator;
 import dev.keel.broker.topic.repair.SurplusCopyRemover;
 import dev.keel.broker.topic.repair.WriterBalancer;
@@ -70,6 +72,7 @@ import dev.keel.protocol.wire.TopicRequest.Resolve;
 import dev.keel.protocol.wire.TopicRequest.Revive;
 import dev.keel.protocol.wire.TopicRequest.Roll;
 import dev.keel.protocol.wire.TopicRequest.Split;
+import dev.keel.protocol.wire.VnodeRequest.AdmitFollowers;
 import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies;
 import dev.keel.protocol.wire.VnodeRequest.ReportDamage;
 import dev.keel.protocol.wire.VnodeRequest.RevokePermits;
@@ -118,6 +121,8 @@ public final class TopicLeader {
   private final SurplusCopyRemover surplusCopies;
   private final DamagedCopyRepair damageRepair;
   private final FollowerReplacement followerReplacement;
+  private final FollowerAdmission followerAdmission;
+  private final SealedCopyAdmission sealedCopyAdmission;
   private final OrphanAudit orphans;
   private final Timer rounds;
   private long roundsRun;
@@ -168,6 +173,8 @@ public final class TopicLeader {
               taskRunner.wake();
               rereplicator.noteSealed(segment);
             });
+    this.followerAdmission = new FollowerAdmission(context, opener);
+    this.sealedCopyAdmission = new SealedCopyAdmission(context, census, taskRunner);
     this.orphans = new OrphanAudit(context);
     this.rounds = context.loop().every(ROUND, this::runRound);
     sealer.resume();
@@ -176,6 +183,7 @@ public final class TopicLeader {
   public void resign() {
     rounds.cancel();
     census.resign();
+    sealedCopyAdmission.resign();
     writerBalancer.resign();
     sealer.resign();
     taskRunner.resign();
@@ -219,6 +227,19 @@ public final class TopicLeader {
         .readIndex(done.delegateFailure(term -> revoker.revoke(request.readers(), done)));
   }
 
+  /** It needs no ReadIndex round, since it answers only after an entry of its own. */
+  public void admitFollowers(AdmitFollowers request, Callback<AdmitFollowers.Refusals> done) {
+    followerAdmission.admit(request.followers(), done);
+  }
+
+  /**
+   * The silent disks that seals wait for, only because a replica that has answered may have lost
+   * writes.
+   */
+  public Set<DiskId> awaitedDisks() {
+    return sealer.awaitedDisks();
+  }
+
   public void reportLoad(List<SegmentLoad> loads) {
     loads.forEach(autoSplitMerge::noteLoad);
   }
@@ -252,7 +273,7 @@ public final class TopicLeader {
     Map<DiskId, Integer> needed = new LinkedHashMap<>();
     if (!context.map().departures().isEmpty()) {
       needed.putAll(
-          ReplicationStatus.measure(context.topics(), census, ClusterFitness.afterDrains(context))
+          ReplicationStatus.measure(context, census, ClusterFitness.afterDrains(context))
               .lostDisks());
       orphans
           .possibleTailsOfDrainingDisks()
@@ -268,9 +289,7 @@ public final class TopicLeader {
     census.whenCurrent(
         done.delegateFailure(
             current ->
-                done.ok(
-                    ReplicationStatus.measure(
-                        context.topics(), census, new ClusterFitness(context)))));
+                done.ok(ReplicationStatus.measure(context, census, new ClusterFitness(context)))));
   }
 
   private void serve(TopicRequest<?> request, Callback<?> done) {
@@ -523,6 +542,7 @@ public final class TopicLeader {
     if (isDue && !context.view().get().inMinority()) {
       ClusterFitness clusterFitness = new ClusterFitness(context);
       writerBalancer.runRound(clusterFitness);
+      followerAdmission.runRound(clusterFitness);
       census.whenCurrent(Callback.of(current -> runRepairRound(), resigned -> {}));
       idleBalancer.runRound(clusterFitness);
     }
@@ -530,6 +550,7 @@ public final class TopicLeader {
 
   private void runRepairRound() {
     ClusterFitness clusterFitness = new ClusterFitness(context);
+    sealedCopyAdmission.runRound();
     rereplicator.runRound(ClusterFitness.afterDrains(context));
     removedDiskCleanup.runRound(clusterFitness);
     surplusCopies.runRound(clusterFitness);

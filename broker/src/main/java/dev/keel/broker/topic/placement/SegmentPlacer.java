@@ -3,6 +3,7 @@ package dev.keel.broker.topic.placement;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.WriteLoads;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.SegmentId;
@@ -86,8 +87,10 @@ public final class SegmentPlacer {
       preferred.remove(writer);
       inTopic.merge(writer, 1, Integer::sum);
       segmentsByWriter.merge(writer, 1, Integer::sum);
-      placements.add(
-          new Placement(writer, clusterFitness.bootOf(writer), followers.followersOf(writer)));
+      List<DiskId> chosen = followers.followersOf(writer);
+      List<Tenure> tenures =
+          Stream.concat(Stream.of(writer), chosen.stream()).map(context::tenureOf).toList();
+      placements.add(new Placement(writer, clusterFitness.bootOf(writer), chosen, tenures));
     }
     return placements;
   }

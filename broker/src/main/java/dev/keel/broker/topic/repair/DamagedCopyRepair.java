@@ -90,8 +90,7 @@ public final class DamagedCopyRepair {
   }
 
   private Optional<ActiveRange> rangeOf(SegmentId id) {
-    return Optional.ofNullable(context.topics().find(id.topic()))
-        .flatMap(topic -> topic.rangeOf(id));
+    return context.topics().active(id);
   }
 
   private boolean isShort(DiskId replica, SegmentId id, long end) {

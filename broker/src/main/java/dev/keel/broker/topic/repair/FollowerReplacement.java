@@ -80,7 +80,10 @@ public final class FollowerReplacement {
                       .leadership()
                       .propose(
                           new TopicCommand.ReplaceFollower(
-                              range.id(), request.dropped(), replacement),
+                              range.id(),
+                              request.dropped(),
+                              replacement,
+                              context.tenureOf(replacement)),
                           changed),
               () -> sealer.roll(topic, range, SealReason.FOLLOWER_FAILED, changed));
     }

@@ -20,7 +20,6 @@ import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.TailMark;
-import dev.keel.protocol.wire.DataRequest.ConfirmCopies;
 import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies;
 import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies.CurrentSettings;
 import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies.Described;
@@ -123,15 +122,13 @@ public final class NeededCopies {
     copies.forEach(this::noteHistory);
     empty.forEach(this::noteHistory);
     unheardOf.forEach(copy -> neverOpened.remove(copy.segment().id()));
-    Map<DiskId, Map<SegmentId, Long>> questions = new LinkedHashMap<>();
+    Map<DiskId, List<SealedSegment>> questions = new LinkedHashMap<>();
     for (SealedSegment segment : unlisted) {
       segment.replicas().stream()
           .filter(context::isUsable)
           .forEach(
               replica ->
-                  questions
-                      .computeIfAbsent(replica, absent -> new LinkedHashMap<>())
-                      .put(segment.id(), segment.end()));
+                  questions.computeIfAbsent(replica, absent -> new ArrayList<>()).add(segment));
     }
     Gather.<DiskId, Done>each(
         List.copyOf(questions.keySet()),
@@ -196,30 +193,13 @@ public final class NeededCopies {
         && topic.gaps().of(id) == null;
   }
 
-  /** A replica that lacks a copy is given the task of completing it. */
-  private void confirm(DiskId replica, Map<SegmentId, Long> ends, Callback<Done> done) {
-    context
-        .replicas()
-        .call(
-            replica,
-            new ConfirmCopies(ends),
-            done.delegateFailure(
-                complete -> {
-                  Set<SegmentId> lacking = new LinkedHashSet<>(ends.keySet());
-                  for (SegmentId id : complete.segments()) {
-                    confirmedBy.computeIfAbsent(id, absent -> new LinkedHashSet<>()).add(replica);
-                    lacking.remove(id);
-                  }
-                  if (lacking.isEmpty()) {
-                    done.ok(Done.DONE);
-                  } else {
-                    context
-                        .leadership()
-                        .propose(
-                            new TopicCommand.MarkCopyIncomplete(replica, List.copyOf(lacking)),
-                            done);
-                  }
-                }));
+  private void confirm(DiskId replica, List<SealedSegment> segments, Callback<Done> done) {
+    CopyConfirmation.confirm(
+        context,
+        replica,
+        segments,
+        id -> confirmedBy.computeIfAbsent(id, absent -> new LinkedHashSet<>()).add(replica),
+        done);
   }
 
   private void keepUnconfirmed(Callback<Needed> done) {

@@ -15,6 +15,7 @@ import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.Departure;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.DiskProgress;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Gather;
@@ -206,7 +207,7 @@ public final class OrphanAudit {
    * keeps a recovery from putting back a tail that has been republished. A failure hides no tail.
    */
   private void haveMarked(DiskId holder, List<PossibleTail> tails, Runnable then) {
-    Gather.<PossibleTail, Done>each(
+    Gather.<PossibleTail, DiskProgress>each(
         tails,
         (tail, marked) ->
             context.replicas().call(holder, new DataRequest.AuditCopy(tail.segment()), marked),

@@ -1,16 +1,15 @@
 package dev.keel.broker.topic.repair;
 
-import static java.util.stream.Collectors.toSet;
-
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.placement.ClusterFitness;
 import dev.keel.broker.topic.state.SealedSegment;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.broker.topic.state.TopicStateMachine;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.segment.SegmentId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -46,7 +45,7 @@ public final class RemovedDiskCleanup {
 
     ClusterMap map = context.view().get().map();
     Set<DiskId> needed =
-        ReplicationStatus.measure(context.topics(), census, clusterFitness).lostDisks().keySet();
+        ReplicationStatus.measure(context, census, clusterFitness).lostDisks().keySet();
     List<DiskId> absent =
         namedDisks().filter(disk -> map.broker(disk).isEmpty() && !needed.contains(disk)).toList();
     absent.stream().filter(absentAtLastCheck::contains).forEach(this::forget);
@@ -57,41 +56,34 @@ public final class RemovedDiskCleanup {
     TopicStateMachine topics = context.topics();
     return Stream.of(
             census.segmentsByReplicas().keySet().stream().flatMap(List::stream),
-            topics.replicaTasks().replicasWithTasks().stream())
+            topics.replicaTasks().replicasWithTasks().stream(),
+            topics.holders().disks())
         .flatMap(Function.identity())
         .distinct();
   }
 
+  /** One command at a time. After a failure, the next day's check begins again. */
   private void forget(DiskId disk) {
-    Set<List<DiskId>> naming =
-        census.segmentsByReplicas().keySet().stream()
-            .filter(replicas -> replicas.contains(disk))
-            .collect(toSet());
-    removeNext(disk, census.scan(naming), List.of());
+    census
+        .scan(census.listsWith(disk))
+        .forEachBatch(
+            context.loop(),
+            (segments, removed) ->
+                proposeIfAbsent(
+                    disk,
+                    new TopicCommand.RemoveReplica(
+                        disk, segments.stream().map(SealedSegment::id).toList()),
+                    removed),
+            Callback.of(
+                all -> proposeIfAbsent(disk, new TopicCommand.ForgetDisk(disk), Callback.ignore()),
+                failure -> {}));
   }
 
-  /** One command at a time. After a failure, the next day's check begins again. */
-  private void removeNext(DiskId disk, SealedSegmentScan scan, List<SegmentId> found) {
+  private void proposeIfAbsent(DiskId disk, TopicCommand command, Callback<Done> done) {
     if (context.map().broker(disk).isPresent()) {
-      return;
-    }
-    if (!found.isEmpty()) {
-      int count = Math.min(found.size(), TopicCommand.MAX_SEGMENTS);
-      context
-          .leadership()
-          .propose(
-              new TopicCommand.RemoveReplica(disk, found.subList(0, count)),
-              Callback.of(
-                  removed -> removeNext(disk, scan, found.subList(count, found.size())),
-                  failure -> {}));
-    } else if (scan.isFinished()) {
-      context.leadership().propose(new TopicCommand.ForgetDisk(disk), Callback.ignore());
+      done.refuse(ErrorCode.CONFLICT, "The disk is on the roster again.");
     } else {
-      context
-          .loop()
-          .schedule(
-              ReplicaCensus.BETWEEN_TURNS,
-              () -> removeNext(disk, scan, scan.next().stream().map(SealedSegment::id).toList()));
+      context.leadership().propose(command, done);
     }
   }
 }

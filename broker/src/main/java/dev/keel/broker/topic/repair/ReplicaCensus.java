@@ -1,5 +1,7 @@
 package dev.keel.broker.topic.repair;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.keel.broker.topic.state.SegmentPage;
 import dev.keel.broker.topic.state.TopicStateMachine;
 import dev.keel.common.Done;
@@ -66,6 +68,10 @@ public final class ReplicaCensus {
 
   Map<List<DiskId>, Integer> segmentsByReplicas() {
     return Collections.unmodifiableMap(segments);
+  }
+
+  Set<List<DiskId>> listsWith(DiskId disk) {
+    return segments.keySet().stream().filter(replicas -> replicas.contains(disk)).collect(toSet());
   }
 
   /** Begins a scan for the segments whose replicas are one of these lists. */

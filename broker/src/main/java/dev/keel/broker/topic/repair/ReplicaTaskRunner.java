@@ -97,7 +97,9 @@ public final class ReplicaTaskRunner {
     for (DiskId replica : context.topics().replicaTasks().replicasWithTasks()) {
       if (!resigned && context.isUsable(replica)) {
         for (Kind kind : Kind.values()) {
-          assign(new QueueId(replica, kind));
+          if (kind != Kind.COMPLETE || context.countsSealedCopiesOf(replica)) {
+            assign(new QueueId(replica, kind));
+          }
         }
       }
     }
@@ -147,9 +149,10 @@ public final class ReplicaTaskRunner {
             replica,
             task,
             finished.delegateFailure(
-                done ->
+                flushed ->
                     context
                         .leadership()
-                        .propose(new TopicCommand.FinishReplicaTask(replica, task), finished)));
+                        .propose(
+                            new TopicCommand.FinishReplicaTask(replica, task, flushed), finished)));
   }
 }

@@ -1,5 +1,6 @@
 package dev.keel.broker.topic.repair;
 
+import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.placement.BrokerFitness;
 import dev.keel.broker.topic.placement.ClusterFitness;
 import dev.keel.broker.topic.state.ActiveRange;
@@ -13,29 +14,39 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * A count of a vnode's under-replicated segments.
  *
- * @param underReplicated how many segments lack three copies on serving brokers that are up, spread
- *     over the zones
+ * @param underReplicated how many segments lack three admitted copies on serving brokers that are
+ *     up, spread over the zones
  * @param lostDisks the lost disks among those segments' replicas, and how many each has
  */
 public record ReplicationStatus(int underReplicated, Map<DiskId, Integer> lostDisks) {
   /** The census must be current. */
   public static ReplicationStatus measure(
-      TopicStateMachine topics, ReplicaCensus census, ClusterFitness clusterFitness) {
+      TopicContext context, ReplicaCensus census, ClusterFitness clusterFitness) {
+    TopicStateMachine topics = context.topics();
+    Predicate<Stream<DiskId>> areEnoughSealed =
+        copies ->
+            areEnough(
+                copies.filter(
+                    disk ->
+                        clusterFitness.of(disk).isReachable()
+                            && context.countsSealedCopiesOf(disk)),
+                clusterFitness);
     Map<List<DiskId>, Integer> lacking = new LinkedHashMap<>();
     topics
         .ranges()
-        .filter(range -> !isFullyReplicated(range, clusterFitness))
+        .filter(range -> !isFullyReplicated(context, range, clusterFitness))
         .forEach(range -> lacking.merge(range.replicas(), 1, Integer::sum));
     census
         .segmentsByReplicas()
         .forEach(
             (replicas, segments) -> {
-              if (!areEnoughReachable(replicas.stream(), clusterFitness)) {
+              if (!areEnoughSealed.test(replicas.stream())) {
                 lacking.merge(replicas, segments, Integer::sum);
               }
             });
@@ -45,14 +56,12 @@ public record ReplicationStatus(int underReplicated, Map<DiskId, Integer> lostDi
     tasks.replicasWithTasks().stream()
         .filter(disk -> clusterFitness.of(disk).isReachable())
         .flatMap(tasks::incompleteCopiesOf)
+        .filter(copy -> seen.add(copy.id()) && areEnoughSealed.test(copy.replicas().stream()))
         .filter(
             copy ->
-                seen.add(copy.id()) && areEnoughReachable(copy.replicas().stream(), clusterFitness))
-        .filter(
-            copy ->
-                !areEnoughReachable(
-                    copy.replicas().stream().filter(disk -> !tasks.hasPendingTask(disk, copy.id())),
-                    clusterFitness))
+                !areEnoughSealed.test(
+                    copy.replicas().stream()
+                        .filter(disk -> !tasks.hasPendingTask(disk, copy.id()))))
         .forEach(copy -> lacking.merge(copy.replicas(), 1, Integer::sum));
     Map<DiskId, Integer> lostDisks = new LinkedHashMap<>();
     lacking.forEach(
@@ -65,16 +74,14 @@ public record ReplicationStatus(int underReplicated, Map<DiskId, Integer> lostDi
   }
 
   /** Only a live writer catches its followers up. */
-  private static boolean isFullyReplicated(ActiveRange range, ClusterFitness clusterFitness) {
+  private static boolean isFullyReplicated(
+      TopicContext context, ActiveRange range, ClusterFitness clusterFitness) {
     return clusterFitness.ofWriter(range.segment().placement()).isReachable()
         && areEnough(
             range.placement().replicas().stream()
-                .filter(disk -> clusterFitness.of(disk).acceptsAppends()),
+                .filter(disk -> clusterFitness.of(disk).acceptsAppends())
+                .filter(disk -> range.placement().tenureOf(disk).equals(context.tenureOf(disk))),
             clusterFitness);
-  }
-
-  private static boolean areEnoughReachable(Stream<DiskId> copies, ClusterFitness clusterFitness) {
-    return areEnough(copies.filter(disk -> clusterFitness.of(disk).isReachable()), clusterFitness);
   }
 
   private static boolean areEnough(Stream<DiskId> copies, ClusterFitness clusterFitness) {

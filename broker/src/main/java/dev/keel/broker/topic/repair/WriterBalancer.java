@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  *       as possible.
  *   <li>A dead writer's segments fail over as clients ask for them. The rest move slowly, so as not
  *       to delay those failovers.
+ *   <li>After the vnode may have lost entries, every segment is rolled, so that positions jump.
  *   <li>An unfit follower is left to {@link FollowerReplacement}, which clients do not notice.
  * </ul>
  */
@@ -95,6 +96,8 @@ public final class WriterBalancer {
       BrokerFitness writer = clusterFitness.ofWriter(move.placement());
       if (writer.isWorseThan(bestWriter)) {
         (writer.isReachable() ? urgent : background).add(move);
+      } else if (move.topic().mayHaveLostSuccessorsOf(move.range())) {
+        urgent.add(move);
       } else {
         toReplace
             .computeIfAbsent(move.placement(), followers::followerToReplace)

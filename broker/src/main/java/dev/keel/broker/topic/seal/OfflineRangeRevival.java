@@ -82,7 +82,7 @@ public final class OfflineRangeRevival {
                   range.replicas().stream().filter(disk -> !survivors.contains(disk));
               done.ok(
                   SegmentEnd.of(range.segment(), longest, lost, List.of())
-                      .foundFrom(copies)
+                      .foundFrom(copies, false)
                       .withoutMajority(range.segment(), context.loop().wallMillis()));
             }));
   }

@@ -28,9 +28,15 @@ public final class RestoreGap {
 
   /** The lowest start for the successors of these ranges, or 0 if they need no gap. */
   static long lowestStartAfter(
-      List<ActiveRange> ranges, List<SegmentEnd> ends, RandomGenerator random) {
+      List<ActiveRange> ranges,
+      List<SegmentEnd> ends,
+      boolean mayHaveHadSuccessors,
+      RandomGenerator random) {
     long limit =
         ranges.stream().mapToLong(range -> range.segment().positionLimit()).max().orElseThrow();
+    if (mayHaveHadSuccessors) {
+      return beyondUnseenGaps(limit, 0, random);
+    }
     if (ends.stream().anyMatch(SegmentEnd::mayBeRolledBack)) {
       return beyond(limit, random);
     }

@@ -4,7 +4,6 @@ import dev.keel.broker.topic.state.PossibleTail;
 import dev.keel.protocol.cluster.BootHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.segment.CopySummary;
-import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.PossibleGap;
 import dev.keel.protocol.wire.DataRequest.Fence;
@@ -17,14 +16,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param replies the fences that it was found from, or none if the writer reported it
  * @param possibleGap set if acknowledged records may lie beyond it
+ * @param inDoubt whether it rests on a replica that may have lost writes, and lacks another for
+ *     good
  */
 record SegmentEnd(
     CopySummary summary,
     List<PossibleTail> tails,
     List<Fence.Fenced> replies,
-    @Nullable PossibleGap possibleGap) {
+    @Nullable PossibleGap possibleGap,
+    boolean inDoubt) {
   SegmentEnd(CopySummary summary, List<PossibleTail> tails) {
-    this(summary, tails, List.of(), null);
+    this(summary, tails, List.of(), null, false);
   }
 
   static SegmentEnd of(
@@ -41,8 +43,19 @@ record SegmentEnd(
   }
 
   /** The same end, as found from these replies and not from the segment's writer. */
-  SegmentEnd foundFrom(List<Fence.Fenced> fences) {
-    return new SegmentEnd(summary, tails, fences, possibleGap);
+  SegmentEnd foundFrom(List<Fence.Fenced> fences, boolean doubted) {
+    return new SegmentEnd(summary, tails, fences, possibleGap, doubted);
+  }
+
+  /**
+   * Stops the cursors that have read beyond this end, and before {@code to}, unless all are
+   * stopped.
+   */
+  PossibleGap gapUpTo(long to, Segment segment, long nowMillis) {
+    return possibleGap != null
+        ? possibleGap
+        : new PossibleGap(
+            segment.keys(), to, nowMillis, Math.max(segment.start(), summary.end()) + 1);
   }
 
   /**
@@ -50,19 +63,13 @@ record SegmentEnd(
    * nothing is missing if it has replied.
    */
   SegmentEnd withoutMajority(Segment segment, long nowMillis) {
-    Placement placement = segment.placement();
-    boolean fromWriter =
-        replies.stream()
-            .map(Fence.Fenced::witness)
-            .anyMatch(
-                each ->
-                    each.disk().equals(placement.writer()) && each.boot().equals(placement.boot()));
-    return fromWriter
+    return FenceQuorum.includeWriter(segment.placement(), replies)
         ? this
         : new SegmentEnd(
             summary,
             tails,
             replies,
-            new PossibleGap(segment.keys(), segment.positionLimit(), nowMillis));
+            new PossibleGap(segment.keys(), segment.positionLimit(), nowMillis),
+            inDoubt);
   }
 }

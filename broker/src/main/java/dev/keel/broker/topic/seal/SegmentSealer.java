@@ -1,5 +1,7 @@
 package dev.keel.broker.topic.seal;
 
+import static java.util.stream.Collectors.toCollection;
+
 import dev.keel.broker.limits.RequestWaits;
 import dev.keel.broker.monitoring.SealReason;
 import dev.keel.broker.topic.TopicContext;
@@ -12,6 +14,7 @@ import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.Outcome;
 import dev.keel.protocol.Mark;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
@@ -21,11 +24,13 @@ import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.PossibleGap;
 import dev.keel.protocol.wire.DataRequest.Stop;
 import dev.keel.runtime.KeyedWaiters;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -65,6 +70,9 @@ public final class SegmentSealer {
 
   /** The segments being sealed of which at least one replica has flushed a fence. */
   private final Set<SegmentId> fenced = new HashSet<>();
+
+  /** The silent replicas of the segments whose last fencing found a majority, but no quorum. */
+  private final Map<SegmentId, List<DiskId>> awaited = new LinkedHashMap<>();
 
   /** A topic for each deletion that waits for another seal to end. */
   private final List<TopicId> awaitingDeletion = new ArrayList<>();
@@ -143,6 +151,12 @@ public final class SegmentSealer {
 
   public boolean hasFencedAReplicaOf(ActiveRange range) {
     return fenced.contains(range.id());
+  }
+
+  public Set<DiskId> awaitedDisks() {
+    return awaited.values().stream()
+        .flatMap(List::stream)
+        .collect(toCollection(LinkedHashSet::new));
   }
 
   private void begin(SealJob sealJob, Callback<Done> changed) {
@@ -224,8 +238,9 @@ public final class SegmentSealer {
             });
     Runnable fence =
         () ->
-            new SegmentFencing(replicas, segment, () -> noteFence(topic, range), orFromSurvivors)
-                .start();
+            new SegmentFencing(
+                    replicas, segment, new FencingListener(topic, range), orFromSurvivors)
+                .start(context.view().get());
     if (context.replicas().isDown(range.writer())) {
       fence.run();
     } else {
@@ -235,12 +250,6 @@ public final class SegmentSealer {
               range.writer(),
               new Stop(segment),
               Callback.of(end -> done.ok(new SegmentEnd(end, List.of())), failure -> fence.run()));
-    }
-  }
-
-  private void noteFence(Topic topic, ActiveRange range) {
-    if (context.topics().isActive(topic, range)) {
-      fenced.add(range.id());
     }
   }
 
@@ -254,6 +263,20 @@ public final class SegmentSealer {
     // Raft entry.
     boolean deletes = sealJob.plan.equals(SealPlan.DELETE);
     List<SegmentEnd> kept = deletes ? List.of() : ends;
+
+    boolean mayHaveHadSuccessors =
+        sealJob.ranges.stream().anyMatch(sealJob.topic::mayHaveLostSuccessorsOf);
+    long lowestStart =
+        RestoreGap.lowestStartAfter(
+            sealJob.ranges, ends, mayHaveHadSuccessors, context.loop().random());
+    List<PossibleGap> gaps = new ArrayList<>();
+    for (int i = 0; i < kept.size(); i++) {
+      SegmentEnd end = kept.get(i);
+      if (end.possibleGap() != null || end.inDoubt() || mayHaveHadSuccessors) {
+        gaps.add(
+            end.gapUpTo(lowestStart, sealJob.ranges.get(i).segment(), context.loop().wallMillis()));
+      }
+    }
     context
         .leadership()
         .propose(
@@ -264,9 +287,9 @@ public final class SegmentSealer {
                 sealJob.plan,
                 placements,
                 kept.stream().flatMap(end -> end.tails().stream()).toList(),
-                RestoreGap.lowestStartAfter(sealJob.ranges, ends, context.loop().random()),
+                lowestStart,
                 numberGaps.lowestNumberOf(sealJob.topic),
-                kept.stream().map(SegmentEnd::possibleGap).filter(Objects::nonNull).toList()),
+                gaps),
             result -> {
               finishing.remove(sealJob);
               done.complete(result);
@@ -292,8 +315,33 @@ public final class SegmentSealer {
       context.events().sealed(sealJob.topic.name(), range.segment(), sealJob.reason, nanos);
     }
     sealJob.ids().forEach(fenced::remove);
+    sealJob.ids().forEach(awaited::remove);
     sealJob.ids().forEach(onSealed);
     sealJob.ids().forEach(waiters::wake);
+  }
+
+  private final class FencingListener implements SegmentFencing.Listener {
+    private final Topic topic;
+    private final ActiveRange range;
+
+    FencingListener(Topic topic, ActiveRange range) {
+      this.topic = topic;
+      this.range = range;
+    }
+
+    @Override
+    public void onFence() {
+      if (context.topics().isActive(topic, range)) {
+        fenced.add(range.id());
+      }
+    }
+
+    @Override
+    public void onWaitingFor(List<DiskId> silent) {
+      if (context.topics().isActive(topic, range)) {
+        awaited.put(range.id(), silent);
+      }
+    }
   }
 
   /** A plan, and the ranges that it ends. */

@@ -2,6 +2,7 @@ package dev.keel.broker.topic.state;
 
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.CopySummary;
@@ -112,12 +113,14 @@ public record ActiveRange(
         openedIn);
   }
 
-  ActiveRange replacing(DiskId out, DiskId in) {
+  ActiveRange replacing(DiskId out, DiskId in, Tenure tenure) {
     return new ActiveRange(
-        segment.placedOn(placement().replacing(out, in)),
+        segment.placedOn(placement().replacing(out, in, tenure)),
         layoutVersion,
         notBeforeMillis,
-        Stream.concat(formerFollowers.stream(), Stream.of(out)).toList(),
+        out.equals(in)
+            ? formerFollowers
+            : Stream.concat(formerFollowers.stream(), Stream.of(out)).toList(),
         null,
         false,
         predecessors,

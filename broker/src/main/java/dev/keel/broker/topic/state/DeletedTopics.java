@@ -60,6 +60,11 @@ public record DeletedTopics(
         Math.max(count, counterFloor), Math.max(forgottenUpTo, counterFloor), List.of(), List.of());
   }
 
+  /** Lost entries may have counted deletions that callers still know of. */
+  DeletedTopics skippedBy(long jump) {
+    return new DeletedTopics(count + jump, forgottenUpTo, latest, List.of());
+  }
+
   private static int bucketOf(TopicName name) {
     return Math.floorMod(Ring.hashOf(name.value()), BUCKETS);
   }

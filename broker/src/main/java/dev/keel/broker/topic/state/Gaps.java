@@ -109,7 +109,8 @@ public final class Gaps {
     }
     for (PossibleGap gap : possible) {
       if (lowest < gap.to() && gap.to() <= highest) {
-        ends = ends.max(reaching(gap.keys(), gap.to(), cursor, starts).at(gap.to()));
+        StepFunction concerned = KeySet.where(cursor, at -> at >= gap.from()).select(cursor);
+        ends = ends.max(reaching(gap.keys(), gap.to(), concerned, starts).at(gap.to()));
       }
     }
     return ends;
@@ -179,7 +180,7 @@ public final class Gaps {
       }
     }
     for (PossibleGap gap : possible) {
-      if (gap.givenUpMillis() >= timestampMillis) {
+      if (gap.stopsEveryReader() && gap.givenUpMillis() >= timestampMillis) {
         // That time is by one clock. A record after the gap that is too early overrules it.
         StepFunction next = nextStarts.apply(StepFunction.over(gap.keys(), gap.to()));
         KeySet beforeAll = new KeySet(next).minus(new KeySet(start.above(next)));
@@ -215,8 +216,10 @@ public final class Gaps {
     for (Iterator<PossibleGap> each = possible.iterator(); each.hasNext(); ) {
       PossibleGap gap = each.next();
       KeySet keys = KeySet.of(gap.keys());
-      KeySet passed = KeySet.where(keys.select(ends), end -> end > gap.to());
-      raised = raised.max(Floor.atMost(passed.at(gap.to())));
+      if (gap.stopsEveryReader()) {
+        KeySet passed = KeySet.where(keys.select(ends), end -> end > gap.to());
+        raised = raised.max(Floor.atMost(passed.at(gap.to())));
+      }
       if (keys.select(raised.positions()).lowest() >= gap.to()) {
         each.remove();
       }

@@ -33,7 +33,14 @@ public record SealedSegment(
 
   public static SealedSegment undated(
       Segment segment, long end, long bytes, long lastTimestampMillis, List<DiskId> replicas) {
-    return new SealedSegment(segment, end, bytes, lastTimestampMillis, UNDATED, replicas, UNDATED);
+    return new SealedSegment(
+        segment.placedOn(segment.placement().withoutTenures()),
+        end,
+        bytes,
+        lastTimestampMillis,
+        UNDATED,
+        replicas,
+        UNDATED);
   }
 
   @Override

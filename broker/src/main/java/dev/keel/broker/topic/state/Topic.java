@@ -68,6 +68,7 @@ public final class Topic {
   private long nextNumber;
   private Floor floor;
   private long splits;
+  private long inDoubtBelow;
   private boolean mustBeDeleted;
   private boolean retentionPaused;
   private @Nullable String owner;
@@ -438,6 +439,20 @@ public final class Topic {
     return segment.number() < nextNumber && !skippedNumbers.include(segment.number());
   }
 
+  /** Whether an active segment may have been sealed, by entries that the vnode has since lost. */
+  public boolean mayHaveLostSuccessorsOf(ActiveRange range) {
+    return range.id().number() < inDoubtBelow;
+  }
+
+  void doubtBelow(long number) {
+    inDoubtBelow = number;
+  }
+
+  void skipCountersBy(long jump) {
+    settingsVersion += jump;
+    doubtBelow(nextNumber);
+  }
+
   public long nextNumber() {
     return nextNumber;
   }
@@ -492,6 +507,9 @@ public final class Topic {
     }
     skipped.forEach(skip -> out.accept(new TopicSnapshotItem.Skipped(skip)));
     skippedNumbers.forEach(skip -> out.accept(new TopicSnapshotItem.Unnumbered(skip)));
+    if (inDoubtBelow > 0) {
+      out.accept(new TopicSnapshotItem.InDoubtBelow(inDoubtBelow));
+    }
     if (retentionPaused) {
       out.accept(new TopicSnapshotItem.RetentionPaused());
     }

@@ -4,9 +4,12 @@ import dev.keel.broker.clock.MajorityTime;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.DiskProgress;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.CopySummary;
+import dev.keel.protocol.segment.FollowerTenure;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SegmentId;
@@ -125,7 +128,16 @@ public sealed interface TopicCommand {
 
   /** Replaces a follower that an active segment's writer has dropped. */
   @Tag(5)
-  record ReplaceFollower(SegmentId segment, DiskId out, DiskId in) implements TopicCommand {}
+  record ReplaceFollower(SegmentId segment, DiskId out, DiskId in, @Nullable Tenure tenure)
+      implements TopicCommand {}
+
+  /** Names these tenures in the placements of those of the segments whose seals have not begun. */
+  @Tag(55)
+  record AdmitFollowers(List<FollowerTenure> followers) implements TopicCommand {}
+
+  /** Counts these disks' sealed copies in new tenures. */
+  @Tag(56)
+  record AdmitHolders(List<SealedCopyHolders.Change> changes) implements TopicCommand {}
 
   /** Records that these segments were sealed by a time that a majority of the clocks agree on. */
   @Tag(6)
@@ -158,8 +170,14 @@ public sealed interface TopicCommand {
   @Tag(9)
   record ForgetDisk(DiskId disk) implements TopicCommand {}
 
+  /**
+   * Ends a task, unless it completed a copy in a tenure that is not admitted. An older build wrote
+   * no {@code progress}.
+   */
   @Tag(10)
-  record FinishReplicaTask(DiskId replica, DataRequest.ReplicaTask task) implements TopicCommand {}
+  record FinishReplicaTask(
+      DiskId replica, DataRequest.ReplicaTask task, @Nullable DiskProgress progress)
+      implements TopicCommand {}
 
   /** Gives up an orphaned tail, on an operator's word. */
   @Tag(11)

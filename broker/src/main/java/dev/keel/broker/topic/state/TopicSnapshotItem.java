@@ -87,6 +87,13 @@ public sealed interface TopicSnapshotItem {
   @Tag(35)
   record Owned(String owner) implements TopicSnapshotItem {}
 
+  @Tag(55)
+  record CopyHolder(DiskId disk, SealedCopyHolders.Holder holder) implements TopicSnapshotItem {}
+
+  /** See {@link Topic#mayHaveLostSuccessorsOf}. */
+  @Tag(56)
+  record InDoubtBelow(long number) implements TopicSnapshotItem {}
+
   @Tag(6)
   record PendingTask(DiskId replica, DataRequest.ReplicaTask task) implements TopicSnapshotItem {}
 

@@ -9,6 +9,7 @@ import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.DiskProgress;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
@@ -19,7 +20,9 @@ import dev.keel.protocol.segment.Predecessor;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.OrphanedTail;
+import dev.keel.protocol.topic.PossibleGap;
 import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.DataRequest.CompleteCopy;
 import dev.keel.protocol.wire.DataRequest.DeleteCopy;
 import java.util.Collection;
 import java.util.Collections;
@@ -29,6 +32,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -62,6 +66,8 @@ public final class TopicStateMachine {
   private final SequencedMap<TopicName, Topic> byName = new LinkedHashMap<>();
   private final Map<TopicId, Topic> byId = new HashMap<>();
   private final ReplicaTaskQueues replicaTasks = new ReplicaTaskQueues();
+  private final SealedCopyHolders holders = new SealedCopyHolders();
+  private final FollowerEditor followers = new FollowerEditor(this);
   private final PossibleTails tails = new PossibleTails();
   private final TailVerdicts verdicts = new TailVerdicts(this);
   private final SealedSegmentEditor editor = new SealedSegmentEditor(this, replicaTasks);
@@ -108,6 +114,10 @@ public final class TopicStateMachine {
     return byId.get(id);
   }
 
+  public Optional<ActiveRange> active(SegmentId segment) {
+    return Optional.ofNullable(find(segment.topic())).flatMap(topic -> topic.rangeOf(segment));
+  }
+
   public @Nullable SealedSegment sealed(SegmentId segment) {
     Topic topic = find(segment.topic());
     return topic == null ? null : topic.sealedSegments().find(segment);
@@ -137,6 +147,22 @@ public final class TopicStateMachine {
     counterFloor = floor;
     layoutVersion = Math.max(layoutVersion, floor);
     deleted = deleted.afterRecovery(floor);
+    holders.doubtAll();
+  }
+
+  /**
+   * Goes on after an election that may have lost the last entries. Segments' numbers need no jump
+   * here, since every new leader skips some.
+   *
+   * @return a number that is at least {@code jump} beyond the last skip or recovery
+   */
+  public long skipCountersBy(long jump) {
+    revision++;
+    layoutVersion += jump;
+    deleted = deleted.skippedBy(jump);
+    all().forEach(topic -> topic.skipCountersBy(jump));
+    holders.doubtAll();
+    return layoutVersion;
   }
 
   /** Must precede each command, since a snapshot does not keep it. */
@@ -154,6 +180,10 @@ public final class TopicStateMachine {
 
   public ReplicaTaskQueues replicaTasks() {
     return replicaTasks;
+  }
+
+  public SealedCopyHolders holders() {
+    return holders;
   }
 
   public PossibleTails tails() {
@@ -222,7 +252,10 @@ public final class TopicStateMachine {
           find(allow.topic()).then(topic -> allowRevival(topic, allow));
       case TopicCommand.CancelMerge cancel ->
           find(cancel.topic()).then(topic -> cancelMerge(topic, cancel));
-      case TopicCommand.ReplaceFollower replaceFollower -> replaceFollower(replaceFollower);
+      case TopicCommand.ReplaceFollower change ->
+          followers.replace(change) ? APPLIED : STALE_COMMAND;
+      case TopicCommand.AdmitFollowers admit -> followers.admit(admit.followers());
+      case TopicCommand.AdmitHolders admit -> holders.admit(admit.changes());
       case TopicCommand.Claim claim ->
           find(claim.request().topic(), claim.topic()).then(topic -> producers.claim(topic, claim));
       case TopicCommand.RaiseFloors(var name, var id, var lastSequences) ->
@@ -252,10 +285,7 @@ public final class TopicStateMachine {
       case TopicCommand.ForgetDisk forgetDisk -> forgetDisk(forgetDisk.disk());
       case TopicCommand.MarkCopyIncomplete markCopyIncomplete ->
           editor.markCopyIncomplete(markCopyIncomplete.replica(), markCopyIncomplete.segments());
-      case TopicCommand.FinishReplicaTask finish -> {
-        replicaTasks.finish(finish.replica(), finish.task());
-        yield APPLIED;
-      }
+      case TopicCommand.FinishReplicaTask finish -> finishTask(finish);
       case TopicCommand.Recover(var step) -> recovery.apply(step);
       case TopicCommand.JudgeTails judge -> verdicts.judge(judge);
       case TopicCommand.DiscardTail discard -> verdicts.discard(discard.tail());
@@ -408,7 +438,7 @@ public final class TopicStateMachine {
           Math.max(
               notBeforeMillis, empty ? range.notBeforeMillis() : summary.lastTimestampMillis());
       topic.producers().addSealed(range.id().number(), range.keys(), summary.lastSequences());
-      if (range.reviving()) {
+      if (range.reviving() || !finish.possibleGaps().isEmpty()) {
         topic.producers().doubtAcknowledged();
       }
     }
@@ -418,6 +448,9 @@ public final class TopicStateMachine {
     }
     topic.skipNumbersBelow(finish.lowestNumber());
     topic.open(plan, finish.placements(), start, notBeforeMillis, predecessors, term);
+    if (!finish.possibleGaps().stream().allMatch(PossibleGap::stopsEveryReader)) {
+      topic.skipped().dropEndingAt(start); // The gap stops those cursors, and lets them skip.
+    }
     producers.sealed(topic);
     return APPLIED;
   }
@@ -451,18 +484,15 @@ public final class TopicStateMachine {
     return APPLIED;
   }
 
-  /** Once a seal has begun, the replicas whose majority it fences must stay as they are. */
-  private Result<Done> replaceFollower(TopicCommand.ReplaceFollower change) {
-    Topic topic = find(change.segment().topic());
-    ActiveRange range = topic == null ? null : topic.rangeOf(change.segment()).orElse(null);
-    if (topic == null
-        || range == null
-        || range.sealing() != null
-        || !range.placement().followers().contains(change.out())
-        || range.replicas().contains(change.in())) {
-      return STALE_COMMAND;
+  private Result<Done> finishTask(TopicCommand.FinishReplicaTask finish) {
+    DiskProgress progress = finish.progress();
+    if (progress != null && finish.task() instanceof CompleteCopy) {
+      if (!holders.of(finish.replica()).admits(progress.tenure())) {
+        return STALE_COMMAND;
+      }
+      holders.noteCompleted(finish.replica(), progress.flushed());
     }
-    topic.put(range.replacing(change.out(), change.in()));
+    replicaTasks.finish(finish.replica(), finish.task());
     return APPLIED;
   }
 
@@ -487,6 +517,7 @@ public final class TopicStateMachine {
 
   private Result<Done> forgetDisk(DiskId disk) {
     replicaTasks.forget(disk);
+    holders.forget(disk);
     return APPLIED;
   }
 
@@ -562,6 +593,7 @@ public final class TopicStateMachine {
     side.deleted = deleted;
     side.counterFloor = counterFloor;
     side.clock = clock;
+    holders.forEach(side.holders::put);
     producers.copyTo(side.producers, chosen);
     all().stream().filter(topic -> chosen.test(topic.name())).forEach(side::add);
     tails.all().filter(tail -> chosen.test(topicOf(tail))).forEach(side.tails::put);
@@ -583,6 +615,7 @@ public final class TopicStateMachine {
     byName.values().forEach(topic -> topic.save(out));
     producers.save(out);
     replicaTasks.save(out);
+    holders.forEach((disk, holder) -> out.accept(new TopicSnapshotItem.CopyHolder(disk, holder)));
     tails.all().forEach(tail -> out.accept(new TopicSnapshotItem.Tail(tail)));
   }
 
@@ -618,6 +651,8 @@ public final class TopicStateMachine {
       case TopicSnapshotItem.MustBeDeleted() -> lastRestored().markForDeletion();
       case TopicSnapshotItem.Owned(String owner) -> lastRestored().chargeTo(owner);
       case TopicSnapshotItem.Tail(PossibleTail tail) -> tails.put(tail);
+      case TopicSnapshotItem.CopyHolder(var disk, var holder) -> holders.put(disk, holder);
+      case TopicSnapshotItem.InDoubtBelow(long number) -> lastRestored().doubtBelow(number);
       case TopicSnapshotItem.PendingTask pendingTask ->
           replicaTasks.add(pendingTask.replica(), pendingTask.task());
     }

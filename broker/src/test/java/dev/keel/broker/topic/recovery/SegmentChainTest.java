@@ -366,7 +366,7 @@ class SegmentChainTest {
     topics
         .replicaTasks()
         .tasksOf(disk)
-        .forEach(task -> apply(new TopicCommand.FinishReplicaTask(disk, task)));
+        .forEach(task -> apply(new TopicCommand.FinishReplicaTask(disk, task, null)));
   }
 
   private static Predecessor before(long number, long start, long end) {

@@ -1,0 +1,277 @@
+package dev.keel.lab.cluster.scenario.sealing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.client.Start;
+import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.Mark;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Ring;
+import dev.keel.protocol.cluster.Tenure;
+import dev.keel.protocol.segment.FollowerTenure;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.protocol.wire.DataRequest.GetCopyEnd;
+import dev.keel.protocol.wire.Frame;
+import dev.keel.protocol.wire.TopicRequest.Roll;
+import dev.keel.protocol.wire.VnodeRequest.AdmitFollowers;
+import dev.keel.simulator.Drive;
+import dev.keel.simulator.ReachedMarks;
+import dev.keel.simulator.World;
+import dev.keel.simulator.testing.Reaches;
+import dev.keel.storage.StorageSettings;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * One story for each clause of the restart rule for segments. The segment's replicas host no Raft
+ * group, so whatever waits here waits for the segment's own quorum.
+ */
+class RestartRuleTest {
+  private static final Duration WHILE = Duration.ofSeconds(6);
+
+  private final SimCluster cluster = new SimCluster(new World(1), 12, 1, StorageSettings.DEFAULT);
+  private final List<DiskId> raftHosts =
+      cluster
+          .awaitStatus(status -> status.underReplicated() == 0)
+          .view()
+          .map()
+          .replicaSets()
+          .values()
+          .stream()
+          .flatMap(set -> set.disks().stream())
+          .distinct()
+          .toList();
+  private final String topic =
+      IntStream.range(0, 200)
+          .mapToObj(i -> "t" + i)
+          .filter(this::createsItApartFromRaft)
+          .findFirst()
+          .orElseThrow();
+  private final Segment segment = active();
+  private final DiskId followerDisk = segment.placement().followers().getFirst();
+  private final SimBroker writer = cluster.writerOf(topic);
+  private final SimBroker follower = cluster.withDisk(followerDisk);
+  private final SimBroker bystander = cluster.withDisk(segment.placement().followers().getLast());
+  private final SimBroker leader = cluster.leaderFor(topic);
+  private final RawClient peer = RawClient.posingAsBroker(cluster);
+
+  @Test
+  void aFollowerIsAdmittedInPlaceAfterAPowerCutAndThenCountsInASeal() {
+    cluster.publish(topic, "a1");
+
+    powerCycle(follower);
+    awaitFullReplication();
+    assertThat(active().id()).isEqualTo(segment.id());
+    assertThat(admittedTenure()).isNotEqualTo(Tenure.FIRST);
+    writer.machine().kill();
+
+    cluster.publish(topic, "a2");
+    assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a1", "a2");
+  }
+
+  @Test
+  void theFollowerOfASegmentThatWasNeverOpenedIsAdmittedInPlace() {
+    powerCycle(follower);
+
+    awaitFullReplication();
+
+    assertThat(active().id()).isEqualTo(segment.id());
+    assertThat(admittedTenure()).isNotEqualTo(Tenure.FIRST);
+  }
+
+  @Test
+  void aFollowerThatWasOnlyKilledCountsInASealAtOnce() {
+    cluster.publish(topic, "a1");
+
+    writer.machine().kill();
+    follower.machine().kill();
+    follower.start();
+
+    cluster.publish(topic, "a2");
+    assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a1", "a2");
+  }
+
+  @Test
+  @Reaches(Mark.SEAL_WAITS_FOR_A_SILENT_REPLICA)
+  void aSealDoesNotCountARestoredFollowerAndWaitsForTheWritersDisk() {
+    restoreFollowerWhileTheWriterIsDown();
+
+    cluster.runFor(WHILE);
+
+    assertThatTheSealWaitsAndThenKeepsAll();
+  }
+
+  @Test
+  void noTenureIsAdmittedOnceASealHasBegun() {
+    var marks = new ReachedMarks();
+    restoreFollowerWhileTheWriterIsDown();
+    cluster.runUntil(() -> marks.contains(Mark.SEAL_WAITS_FOR_A_SILENT_REPLICA));
+    awaitNewTenureOf(follower);
+    ClusterView view = cluster.await(peer.send(leader, new ClusterRequest.View()));
+    var late =
+        new AdmitFollowers(
+            view.map().ring().ownerOf(topic),
+            Ring.hashOf(topic),
+            List.of(new FollowerTenure(segment.id(), followerDisk, view.tenureOf(followerDisk))));
+
+    assertThat(cluster.await(peer.send(leader, late)).indexes()).containsExactly(0);
+
+    cluster.runFor(WHILE);
+    assertThatTheSealWaitsAndThenKeepsAll();
+  }
+
+  @Test
+  void aWriterCountsNoFollowerBeforeItsVnodeHasAdmittedIt() {
+    cluster.publish(topic, "a1");
+    holdAdmissionsFor(WHILE.multipliedBy(2));
+    powerCycle(follower);
+    powerCycle(bystander);
+
+    var produced = peer.produce(segment, 0, 1, "a2");
+    awaitCopy(follower, 2);
+    awaitCopy(bystander, 2);
+    cluster.runFor(Duration.ofMillis(500));
+
+    assertThat(produced).isNotDone();
+  }
+
+  @Test
+  void aRestoredFollowerIsAdmittedOnlyOnceItHasCaughtUp() {
+    Drive.Copy backup = publishWhatOnlyTheWriterSeesTheFollowerFlush();
+    restoreFollower(backup);
+    // The writer has seen the follower's watermark, and would have the disk quarantined.
+    cluster.world().partition(List.of(writer.machine()), List.of(follower.machine()));
+    awaitNewTenureOf(follower);
+    cluster.runFor(WHILE);
+
+    assertThat(active().id()).isEqualTo(segment.id());
+    assertThat(admittedTenure()).isEqualTo(Tenure.FIRST);
+    assertThat(cluster.awaitStatus(ClusterStatus::isServing).vnodes().getFirst().underReplicated())
+        .isPositive();
+  }
+
+  @Test
+  @Reaches(Mark.SEALED_COPIES_ARE_VERIFIED)
+  void aSealedCopyThatARestoreTookIsRebuiltThoughNoRunningPeerSawItFlushed() {
+    Drive.Copy backup = follower.machine().drive().copy();
+    hideFollowerFromAllBut(List.of(writer, leader));
+    cluster.publish(topic, "a1");
+    cluster.await(peer.send(leader, new Roll(new TopicName(topic), segment.id())));
+    cluster.runFor(Duration.ofMillis(200));
+
+    writer.machine().kill();
+    leader.machine().kill();
+    restoreFollower(backup);
+
+    awaitCopy(follower, 1);
+    assertThat(follower.timesQuarantined()).isZero();
+  }
+
+  @Test
+  void aPowerCutCostsNoQuestionAboutEachSealedCopy() {
+    cluster.publish(topic, "a1");
+    cluster.await(peer.send(leader, new Roll(new TopicName(topic), segment.id())));
+    awaitFullReplication();
+    var marks = new ReachedMarks();
+
+    powerCycle(follower);
+    awaitFullReplication();
+
+    assertThat(marks.contains(Mark.SEALED_COPIES_ARE_VERIFIED)).isFalse();
+  }
+
+  private void assertThatTheSealWaitsAndThenKeepsAll() {
+    assertThat(active().id()).isEqualTo(segment.id());
+    assertThat(follower.timesQuarantined()).isZero();
+    writer.start();
+    cluster.publish(topic, "a3");
+    assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a1", "a2", "a3");
+  }
+
+  private void restoreFollowerWhileTheWriterIsDown() {
+    Drive.Copy backup = publishWhatOnlyTheWriterSeesTheFollowerFlush();
+    writer.machine().kill();
+    cluster.world().breakConnections(writer.machine(), bystander.machine());
+    restoreFollower(backup);
+  }
+
+  private Drive.Copy publishWhatOnlyTheWriterSeesTheFollowerFlush() {
+    cluster.publish(topic, "a1");
+    Drive.Copy backup = follower.machine().drive().copy();
+    hideFollowerFromAllBut(List.of(writer));
+    cluster.world().cut(writer.machine(), bystander.machine());
+    cluster.publish(topic, "a2");
+    return backup;
+  }
+
+  private void hideFollowerFromAllBut(List<SimBroker> witnesses) {
+    cluster.othersThan(follower).stream()
+        .filter(other -> !witnesses.contains(other))
+        .forEach(other -> cluster.world().cut(follower.machine(), other.machine()));
+  }
+
+  private void restoreFollower(Drive.Copy backup) {
+    follower.machine().drive().restore(backup);
+    cluster
+        .othersThan(follower)
+        .forEach(other -> cluster.world().breakConnections(follower.machine(), other.machine()));
+    cluster.world().heal();
+    follower.start();
+  }
+
+  private void holdAdmissionsFor(Duration delay) {
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              if (Frame.CODEC.decode(sent.frame()) instanceof Frame.Call call
+                  && call.request() instanceof AdmitFollowers) {
+                sent.hold(delay);
+              }
+            });
+  }
+
+  private void powerCycle(SimBroker broker) {
+    broker.machine().cutPower();
+    broker.start();
+    awaitNewTenureOf(broker);
+  }
+
+  private void awaitNewTenureOf(SimBroker broker) {
+    DiskId disk = segment.placement().followers().get(broker.equals(follower) ? 0 : 1);
+    cluster.awaitAnswer(
+        () -> peer.send(leader, new ClusterRequest.View()),
+        view -> view.tenureOf(disk).isAfter(Tenure.FIRST));
+  }
+
+  private void awaitCopy(SimBroker holder, long end) {
+    cluster.awaitAnswer(
+        () -> peer.send(holder, new GetCopyEnd(segment.id())), copy -> copy.position() == end);
+  }
+
+  private void awaitFullReplication() {
+    cluster.awaitStatus(status -> status.underReplicated() == 0);
+  }
+
+  private Tenure admittedTenure() {
+    return active().placement().tenureOf(followerDisk);
+  }
+
+  private Segment active() {
+    return cluster.describe(topic).ranges().getFirst();
+  }
+
+  private boolean createsItApartFromRaft(String name) {
+    return Collections.disjoint(
+        cluster.createTopic(name).ranges().getFirst().placement().replicas(), raftHosts);
+  }
+}
