@@ -98,13 +98,6 @@ public final class WatermarkTracker implements DurableWatermarks {
         });
   }
 
-  /** Flushes all that the control loop has received so far. It fails if the disk is full. */
-  public void saveOnControlLoop(Callback<Done> done) {
-    onControl.takeReceived().forEach(this::remember);
-    awaitingSave.add(new Waiter(loop, done));
-    save();
-  }
-
   private void tick() {
     collect(++collections % COLLECTIONS_PER_SAVE == 0 ? this::save : () -> {});
   }

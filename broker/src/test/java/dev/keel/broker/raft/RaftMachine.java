@@ -78,6 +78,11 @@ final class RaftMachine {
             .computeIfAbsent(group, unused -> new ReplicaProbe(disk, process().loop(), history));
     tell(
         raft -> {
+          raft.onEmptied(
+              () -> {
+                process().probes().remove(group);
+                learn(group, replicaSet, history);
+              });
           if (raft.update(group, replicaSet)) {
             if (raft.awaitsRecovery(group, replicaSet)) {
               raft.recover(
@@ -128,6 +133,18 @@ final class RaftMachine {
 
   StallingRaftLogStore raftLogs() {
     return process().raftLogs();
+  }
+
+  /**
+   * For the next boot. Without this, a start continues the tenure, which a disk that loses no
+   * flushed write may.
+   */
+  void beginTenure(Tenure next) {
+    tenure = next;
+  }
+
+  @Nullable Tenure supersededBy() {
+    return supersededBy;
   }
 
   Machine machine() {

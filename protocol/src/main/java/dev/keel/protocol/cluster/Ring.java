@@ -52,16 +52,6 @@ public record Ring(List<Vnode> vnodes) {
     return next < vnodes.size() ? Optional.of(vnodes.get(next)) : Optional.empty();
   }
 
-  /** The vnodes before this one within the arc of the cluster's first ring that it lies in. */
-  public List<Vnode> possibleAncestorsOf(Vnode vnode) {
-    int index = indexOf(vnode.start());
-    int first = index;
-    while (vnodes.get(first).replicaSet().seeded()) {
-      first--;
-    }
-    return vnodes.subList(first, index);
-  }
-
   /** The children of the splits that are not complete. */
   public List<Vnode> pendingChildren() {
     return vnodes.stream().filter(vnode -> vnode.parent() != null).toList();
@@ -88,7 +78,7 @@ public record Ring(List<Vnode> vnodes) {
   }
 
   /** The ring in which a new vnode has the rest of the arc that it starts in. */
-  public Ring with(Vnode child) {
+  private Ring with(Vnode child) {
     List<Vnode> grown = new ArrayList<>(vnodes);
     grown.add(indexOf(child.start()) + 1, child);
     return new Ring(List.copyOf(grown));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.Start;
 import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.common.ErrorCode;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
@@ -21,8 +22,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * A late rollback takes back Raft entries, and the cluster goes on in a second history. When the
- * witness returns with the first, all replicas must settle on the second.
+ * A restore takes Raft entries from one of their two holders, while the other, the witness, is
+ * away. No second history begins: the cluster waits for the witness, and loses nothing.
  */
 class ForkedHistoryTest {
   private static final String TOPIC = "arrivals";
@@ -43,7 +44,7 @@ class ForkedHistoryTest {
     "60, KILLED, 1",
     "60, CUT_OFF, 1"
   })
-  void laterRecordsAreKeptWhoeverLeads(int rolls, Absence absence, int restarts) {
+  void allRecordsAreKeptWhoeverLeads(int rolls, Absence absence, int restarts) {
     cluster.createTopic(TOPIC);
     publishAndRoll();
     SimBroker witness = cluster.leaderFor(TOPIC);
@@ -57,8 +58,7 @@ class ForkedHistoryTest {
       cluster.runFor(WHILE);
     }
     for (int i = 0; i < rolls; i++) {
-      cluster.publish(TOPIC, "a-taken-back");
-      roll();
+      publishAndRoll();
     }
 
     switch (absence) {
@@ -69,7 +69,7 @@ class ForkedHistoryTest {
     restored.start();
     bystander.start();
     cluster.runFor(WHILE);
-    publishAndRoll();
+    assertWaits();
     switch (absence) {
       case KILLED -> witness.start();
       case CUT_OFF -> cluster.world().heal();
@@ -86,38 +86,42 @@ class ForkedHistoryTest {
     }
   }
 
-  /** The second history has fewer and larger entries, so its snapshot ends within the first. */
   @Test
-  void aWitnessThatIsSentASnapshotOfTheOtherHistoryCatchesUp() {
+  void aTopicsSettingsAreKeptThoughOnlyAnIsolatedWitnessHasThem() {
     cluster.createTopic(TOPIC);
     SimBroker witness = cluster.leaderFor(TOPIC);
-    SimBroker nextLeader = cluster.othersThan(witness).getFirst();
+    SimBroker bystander = cluster.othersThan(witness).getFirst();
     SimBroker restored = cluster.othersThan(witness).getLast();
-    nextLeader.machine().kill();
+    bystander.machine().kill();
     cluster.runFor(WHILE);
     Drive.Copy backup = restored.machine().drive().copy();
     for (int days = 1; days <= 24; days++) {
       long millis = Duration.ofDays(days).toMillis();
       cluster.await(cluster.admin().alterTopic(TOPIC, old -> old.withRetention(millis, 0)));
     }
+    TopicSettings latest = cluster.describe(TOPIC).settings();
+
     cluster.isolate(witness);
     restored.machine().drive().restore(backup);
     restored.start();
-    nextLeader.start();
+    bystander.start();
     cluster.runFor(WHILE);
-    for (int i = 0; i < 6; i++) {
-      cluster.createTopic("t" + i, TopicSettings.DEFAULT.withMinRanges(64));
-    }
-
+    assertWaits();
     cluster.world().heal();
     cluster.runUntil(() -> restored.timesQuarantined() == 1);
 
     cluster.createTopic("departures");
+    assertThat(cluster.describe(TOPIC).settings()).isEqualTo(latest);
   }
 
   enum Absence {
     KILLED,
     CUT_OFF
+  }
+
+  private void assertWaits() {
+    assertThat(cluster.awaitFailure(cluster.admin().describeTopic(TOPIC)).code())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   private void publishAndRoll() {

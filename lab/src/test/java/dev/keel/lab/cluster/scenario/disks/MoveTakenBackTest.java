@@ -5,21 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.simulator.Drive;
 import dev.keel.simulator.World;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** A late rollback takes the move of a vnode's replica out of the map. */
+/** A restore would take the move of a vnode's replica out of the map, but the root waits. */
 class MoveTakenBackTest {
+  private record Parts(List<SimBroker> witnesses, SimBroker restored) {}
+
   private final SimCluster cluster = new SimCluster(new World(1), 5, 1, StorageSettings.TINY);
 
   @Test
   void aVnodeWhoseLogHasTheMoveGetsThreeReplicasAgain() {
-    takeBackAMove().forEach(SimBroker::start);
+    takeBackAMove().witnesses().forEach(SimBroker::start);
     cluster.runFor(Duration.ofMinutes(1));
 
     assertThat(cluster.awaitStatus(ClusterStatus::isServing).underReplicated())
@@ -27,20 +30,42 @@ class MoveTakenBackTest {
         .isZero();
   }
 
+  /**
+   * The cluster had shrunk to three brokers, so the restored disk and the lost one are a majority.
+   */
   @Test
-  @ExpectedToFail(bug = 248, with = "served, or recoverable")
-  void itIsServedOrCanBeRecoveredThoughOneWitnessNeverReturns() {
-    takeBackAMove().getFirst().start();
+  void itCanBeRecoveredThoughOneWitnessNeverReturns() {
+    Parts parts = takeBackAMove();
+    List<SimBroker> witnesses = parts.witnesses();
+    witnesses.getFirst().start();
+    cluster.runFor(Duration.ofMinutes(1));
+    assertThat(cluster.await(cluster.admin().clusterStatus()).isServing()).isFalse();
+
+    Stream.of(witnesses.getLast(), parts.restored())
+        .forEach(
+            broker -> {
+              broker.machine().wipe();
+              broker.start();
+            });
+    cluster.runFor(Duration.ofSeconds(20));
+    cluster.await(cluster.admin().recoverRoot(true));
+    VnodeId vnode =
+        cluster
+            .awaitStatus(status -> !status.view().vnodesWithoutMajority().isEmpty())
+            .view()
+            .vnodesWithoutMajority()
+            .getFirst();
+    cluster.runFor(Duration.ofSeconds(20));
+    var recoveries = cluster.admin().vnodeRecoveries();
+    cluster.await(recoveries.carryOut(cluster.await(recoveries.plan(vnode))));
     cluster.runFor(Duration.ofMinutes(1));
 
-    ClusterStatus status = cluster.await(cluster.admin().clusterStatus());
-    assertThat(status.isServing() || !status.view().vnodesWithoutMajority().isEmpty())
-        .as("served, or recoverable")
-        .isTrue();
+    assertThat(cluster.awaitStatus(ClusterStatus::isServing).underReplicated()).isZero();
+    assertThat(cluster.await(cluster.admin().listTopics())).hasSize(1);
   }
 
-  /** Returns the witnesses, which are down. */
-  private List<SimBroker> takeBackAMove() {
+  /** Afterwards the witnesses are down. */
+  private Parts takeBackAMove() {
     cluster.createTopic("arrivals");
     List<SimBroker> ofVnode =
         cluster.leaderFor("arrivals").savedMap().ring().vnodes().getFirst().replicas().stream()
@@ -61,6 +86,6 @@ class MoveTakenBackTest {
     restored.start();
     bystanders.forEach(SimBroker::start);
     cluster.runFor(Duration.ofSeconds(5));
-    return witnesses;
+    return new Parts(witnesses, restored);
   }
 }

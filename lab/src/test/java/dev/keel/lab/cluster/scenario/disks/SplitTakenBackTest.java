@@ -3,6 +3,7 @@ package dev.keel.lab.cluster.scenario.disks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.Start;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.cluster.DiskId;
@@ -10,7 +11,6 @@ import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.simulator.Drive;
 import dev.keel.simulator.World;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -21,8 +21,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A late rollback takes a split out of the map or out of its parent's log, but not out of both. The
- * parent's log decides.
+ * A restore would take a split out of the map, or out of its parent's log. That group waits for the
+ * brokers that know better, and the split stays.
  */
 class SplitTakenBackTest {
   private static final Duration WHILE = Duration.ofSeconds(2);
@@ -35,26 +35,28 @@ class SplitTakenBackTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aSplitThatOnlyTheMapHasIsMadeAgainFromTheLaterState(boolean allRestart) {
+  void aParentThatLacksTheSplitServesNothingUntilItHasItAgain(boolean allRestart) {
     Vnode parent = vnodeSharingWithRoot(1);
     SimBroker restored = without(brokersOf(parent.replicas()), ofRoot).getFirst();
     List<SimBroker> witnesses = witnessesOutside(parent);
     String topic = nameInUpperHalfOf(parent);
 
     takeBackASplit(parent, restored, witnesses);
-    cluster.createTopic(topic);
-    cluster.publish(topic, "a1");
     if (allRestart) {
       without(cluster.brokers(), witnesses).forEach(SimBroker::restart);
     }
+
+    cluster.awaitFailure(cluster.admin().createTopic(topic, TopicSettings.DEFAULT));
     bringBack(witnesses);
+    cluster.createTopic(topic);
+    cluster.publish(topic, "a1");
 
     assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a1");
     assertThat(cluster.await(cluster.admin().listTopics())).hasSize(1);
   }
 
   @Test
-  void aSplitThatOnlyTheParentHasIsPutBackOnTheRing() {
+  void aSplitThatAMajorityOfTheRootLacksStaysOnTheRing() {
     Vnode parent = vnodeSharingWithRoot(2);
     List<SimBroker> ofParent = brokersOf(parent.replicas());
     SimBroker restored = ofParent.stream().filter(ofRoot::contains).findFirst().orElseThrow();
@@ -74,8 +76,7 @@ class SplitTakenBackTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 230, with = "No leader answered")
-  void orThoughAnotherSplitHasTakenItsChildsId() {
+  void noOtherSplitTakesItsChildsId() {
     Vnode parent = vnodeSharingWithRoot(2);
     List<SimBroker> ofParent = brokersOf(parent.replicas());
     SimBroker restored = ofParent.stream().filter(ofRoot::contains).findFirst().orElseThrow();
@@ -94,16 +95,15 @@ class SplitTakenBackTest {
     cluster.publish(topic, "a1");
 
     takeBackASplit(parent, restored, witnesses);
-    cluster.await(cluster.admin().splitVnode(ring, other.id()));
+    cluster.awaitFailure(cluster.admin().splitVnode(ring, other.id()));
     bringBack(witnesses);
 
     assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a1");
   }
 
-  /** The second history has no command. Its other replica splits again only after the commits. */
   @ParameterizedTest
   @ValueSource(ints = {1000, 1137, 1274, 1959})
-  void aFirstChildThatServesAgainKeepsItsCommits(int bystanderAwayMillis) {
+  void aChildThatServesAgainWithoutTheRestoredReplicaKeepsItsCommits(int bystanderAwayMillis) {
     Vnode parent = vnodeSharingWithRoot(1);
     SimBroker restored = without(brokersOf(parent.replicas()), ofRoot).getFirst();
     SimBroker bystander = without(brokersOf(parent.replicas()), ofRoot).getLast();
