@@ -1,7 +1,6 @@
 package dev.keel.broker.topic.seal;
 
 import dev.keel.broker.topic.state.Topic;
-import dev.keel.protocol.cluster.RecoveryFence;
 import dev.keel.protocol.segment.TopicId;
 import java.util.Collection;
 import java.util.HashMap;
@@ -15,8 +14,6 @@ import java.util.random.RandomGenerator;
  * from a long and random way ahead.
  */
 final class NumberGaps {
-  /** Gaps use half of the numbers between two recoveries, so segments can never run out of them. */
-  private static final long ROOM = RecoveryFence.COUNTER_SPAN / 2;
 
   /** A gap is at most this part of the room left: 2^27 at first, and half that after 5,700. */
   private static final int PARTS = 4096;
@@ -26,7 +23,7 @@ final class NumberGaps {
   NumberGaps(Collection<Topic> inherited, RandomGenerator random) {
     for (Topic topic : inherited) {
       long next = topic.nextNumber();
-      long longest = Math.max(1, (ROOM - next % RecoveryFence.COUNTER_SPAN) / PARTS);
+      long longest = Math.max(1, topic.numbersToSpare() / PARTS);
       lowestNumbers.put(topic.id(), next + 1 + random.nextLong(longest));
     }
   }

@@ -9,6 +9,7 @@ import dev.keel.common.ErrorCode;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.RecoveryFence;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.GroupName;
@@ -50,6 +51,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Topic {
   private static final int MAX_BOUNDARIES = 4 * TopicSettings.MAX_RANGES;
+
+  /**
+   * After lost entries, this part of the spare numbers is skipped: more than 64 new leaders skip.
+   */
+  private static final int PARTS_TO_SKIP_ONE = 64;
 
   private final TopicName name;
   private final TopicId id;
@@ -451,6 +457,14 @@ public final class Topic {
   void skipCountersBy(long jump) {
     settingsVersion += jump;
     doubtBelow(nextNumber);
+    skipNumbersBelow(nextNumber + numbersToSpare() / PARTS_TO_SKIP_ONE);
+  }
+
+  /**
+   * Skips use half of the numbers between two recoveries, so segments can never run out of them.
+   */
+  public long numbersToSpare() {
+    return RecoveryFence.COUNTER_SPAN / 2 - nextNumber % RecoveryFence.COUNTER_SPAN;
   }
 
   public long nextNumber() {

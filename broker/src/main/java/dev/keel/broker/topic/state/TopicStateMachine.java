@@ -151,8 +151,7 @@ public final class TopicStateMachine {
   }
 
   /**
-   * Goes on after an election that may have lost the last entries. Segments' numbers need no jump
-   * here, since every new leader skips some.
+   * Goes on after an election that may have lost the last entries.
    *
    * @return a number that is at least {@code jump} beyond the last skip or recovery
    */
