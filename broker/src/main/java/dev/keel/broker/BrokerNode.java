@@ -177,7 +177,6 @@ public final class BrokerNode {
                     host.network(),
                     identity,
                     watermarkTracker.dataWatermarks(),
-                    watermarkTracker,
                     storage.segments(),
                     lastAudit,
                     () ->

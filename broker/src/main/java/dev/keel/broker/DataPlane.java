@@ -6,7 +6,6 @@ import dev.keel.broker.access.AccessEnforcer;
 import dev.keel.broker.access.EndSigner;
 import dev.keel.broker.delivery.Subscriptions;
 import dev.keel.broker.identity.DiskIdentity;
-import dev.keel.broker.identity.DurableWatermarks;
 import dev.keel.broker.identity.LastAudit;
 import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.broker.limits.RequestWaits;
@@ -127,7 +126,6 @@ final class DataPlane implements RpcHandler {
       Network network,
       DiskIdentity identity,
       WatermarkExchange watermarks,
-      DurableWatermarks durableWatermarks,
       SegmentStore store,
       LastAudit lastAudit,
       Runnable onReleased,
@@ -164,7 +162,6 @@ final class DataPlane implements RpcHandler {
             identity.boot(),
             () -> requireNonNull(view),
             store,
-            durableWatermarks,
             peers,
             new ForwardingCaller(identity.disk(), peers, () -> requireNonNull(view)),
             router,
@@ -410,8 +407,7 @@ final class DataPlane implements RpcHandler {
           replicaHandler.deleteCopy(deleteCopy, replyTo(deleteCopy, done));
       case ReadCopy readCopy -> replicaHandler.readCopy(readCopy, readCopy.replyTo(done));
       case DropPermits drop -> subscriptions.dropPermits(drop.groups(), drop.replyTo(done));
-      case DataRequest.SaveWatermarks save ->
-          replicaHandler.saveWatermarks(save, save.replyTo(done));
+
       case DataRequest.CheckWatermarks check -> checkWatermarks(check, check.replyTo(done));
       case DataRequest.CheckTenure check ->
           check.replyTo(done).ok(replicaHandler.checkTenure(check));

@@ -1,12 +1,9 @@
 package dev.keel.broker.identity;
 
 import dev.keel.protocol.cluster.DiskHistory;
-import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.runtime.rpc.WatermarkExchange;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +15,7 @@ final class LoopWatermarkExchange implements WatermarkExchange {
   private final DiskIdentity identity;
   private final LongSupplier journalUnits;
   private final PeerWatermarks received = new PeerWatermarks();
-  private final Map<DiskId, FlushWatermark> last = new HashMap<>();
+
   private @Nullable FlushWatermark own;
 
   LoopWatermarkExchange(DiskIdentity identity, LongSupplier journalUnits) {
@@ -37,11 +34,6 @@ final class LoopWatermarkExchange implements WatermarkExchange {
   @Override
   public void onPeerWatermark(FlushWatermark watermark) {
     received.add(watermark);
-    last.put(watermark.disk(), watermark);
-  }
-
-  @Nullable FlushWatermark lastOf(DiskId peer) {
-    return last.get(peer);
   }
 
   @Override

@@ -1,20 +1,14 @@
 package dev.keel.broker.identity;
 
-import dev.keel.common.Done;
-import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
-import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.Result;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.rpc.WatermarkExchange;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends this broker's flush watermark to its peers and remembers theirs, for the startup rollback
@@ -23,14 +17,12 @@ import org.jspecify.annotations.Nullable;
  * <p>The peers' watermarks have files of their own. Saving them in the journal would raise this
  * broker's watermark, and an idle cluster would never stop writing.
  */
-public final class WatermarkTracker implements DurableWatermarks {
+public final class WatermarkTracker {
   private static final Duration COLLECTION_PERIOD = Duration.ofMillis(200);
   private static final int COLLECTIONS_PER_SAVE = 4;
 
   /** A loop that talks to peers, and how far it knows the journal to be flushed. */
   public record LoopProgress(Loop loop, LongSupplier journalUnits) {}
-
-  private record Waiter(Loop loop, Callback<Done> done) {}
 
   private final WatermarkFiles files;
   private final Loop diskLoop;
@@ -39,7 +31,7 @@ public final class WatermarkTracker implements DurableWatermarks {
   private final LoopWatermarkExchange onControl;
   private final LoopWatermarkExchange onData;
   private final PeerWatermarks peerWatermarks = new PeerWatermarks();
-  private final List<Waiter> awaitingSave = new ArrayList<>();
+
   private long collections;
   private boolean publishing;
   private boolean unsaved;
@@ -62,7 +54,7 @@ public final class WatermarkTracker implements DurableWatermarks {
     return onControl;
   }
 
-  /** This belongs to the data loop, as do the methods of {@link DurableWatermarks}. */
+  /** This belongs to the data loop. */
   public WatermarkExchange dataWatermarks() {
     return onData;
   }
@@ -81,21 +73,6 @@ public final class WatermarkTracker implements DurableWatermarks {
   /** Gives the watermarks that either loop has received from a disk so far. */
   public void watermarksOf(DiskId peer, Consumer<List<FlushWatermark>> done) {
     collect(() -> done.accept(peerWatermarks.of(peer)));
-  }
-
-  @Override
-  public @Nullable FlushWatermark lastOf(DiskId peer) {
-    return onData.lastOf(peer);
-  }
-
-  @Override
-  public void save(List<FlushWatermark> relayed, Callback<Done> done) {
-    handOver(
-        () -> {
-          relayed.forEach(this::remember);
-          awaitingSave.add(new Waiter(data.loop(), done));
-          save();
-        });
   }
 
   private void tick() {
@@ -134,13 +111,7 @@ public final class WatermarkTracker implements DurableWatermarks {
   }
 
   private void save() {
-    if (saving) {
-      return;
-    }
-    List<Waiter> served = List.copyOf(awaitingSave);
-    awaitingSave.clear();
-    if (!unsaved) {
-      answer(served, true);
+    if (saving || !unsaved) {
       return;
     }
     List<FlushWatermark> watermarks = peerWatermarks.all();
@@ -149,23 +120,12 @@ public final class WatermarkTracker implements DurableWatermarks {
     diskLoop.execute(
         () -> {
           boolean saved = files.save(watermarks);
-          answer(served, saved);
+
           loop.execute(
               () -> {
                 saving = false;
                 unsaved |= !saved;
-                if (!awaitingSave.isEmpty()) {
-                  save();
-                }
               });
         });
-  }
-
-  private static void answer(List<Waiter> served, boolean saved) {
-    Result<Done> result =
-        saved
-            ? Result.ok(Done.DONE)
-            : Result.refused(ErrorCode.DISK_FULL, "The broker's disk is full.");
-    served.forEach(waiter -> waiter.loop().execute(() -> waiter.done().complete(result)));
   }
 }

@@ -1,6 +1,5 @@
 package dev.keel.broker.segment;
 
-import dev.keel.broker.identity.DurableWatermarks;
 import dev.keel.broker.monitoring.TrafficMetrics;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.ClusterView;
@@ -30,7 +29,6 @@ public record DataContext(
     Boot boot,
     Supplier<ClusterView> view,
     SegmentStore store,
-    DurableWatermarks watermarks,
     ConnectionPool peers,
     ForwardingCaller peersByAnyPath,
     VnodeRouter router,

@@ -4,12 +4,15 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Tenure;
 
 /** A writer's record of how far one follower has replicated, like Raft's next and match indexes. */
-final class FollowerProgress extends ReplicaProgress {
+final class FollowerProgress {
   final SegmentWriter writer;
   final Replicator replicator;
 
   /** The position up to which batches have been sent. */
   long sent;
+
+  /** The position up to which it has flushed, in admitted tenures and while not fenced. */
+  long flushed;
 
   /**
    * Whether it has kept up so far. If it then refuses a message as overloaded, it is waited for as
@@ -34,11 +37,11 @@ final class FollowerProgress extends ReplicaProgress {
 
   private boolean admissionRequested;
 
-  FollowerProgress(SegmentWriter writer, Replicator replicator, WatermarkBarrier barrier) {
-    super(writer.segment().start(), barrier);
+  FollowerProgress(SegmentWriter writer, Replicator replicator) {
     this.writer = writer;
     this.replicator = replicator;
     this.sent = writer.segment().start();
+    this.flushed = sent;
     this.held = sent;
     this.resendFrom = sent;
     this.tenure = writer.segment().placement().tenureOf(replicator.disk());

@@ -6,7 +6,6 @@ import dev.keel.protocol.segment.Placement;
 import dev.keel.runtime.rpc.ConnectionPool;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ToLongFunction;
 
 /**
  * The followers of one segment's writer, and the position up to which its records may be
@@ -19,8 +18,7 @@ final class FollowerQuorum {
   private final int size;
   private final int majority;
   private final List<FollowerProgress> followers = new ArrayList<>(2);
-  private final ReplicaProgress own;
-  private final List<ReplicaProgress> replicas = new ArrayList<>(3);
+  private long flushedLocally;
 
   FollowerQuorum(
       SegmentWriter writer, SegmentWriters owner, ConnectionPool peers, Placement placement) {
@@ -29,8 +27,7 @@ final class FollowerQuorum {
     this.peers = peers;
     this.size = placement.followers().size();
     this.majority = placement.majority();
-    this.own = new ReplicaProgress(writer.end(), owner.barrierAt(placement.writer()));
-    replicas.add(own);
+    this.flushedLocally = writer.end();
     addFollowers(placement);
   }
 
@@ -38,10 +35,9 @@ final class FollowerQuorum {
   void addFollowers(Placement placement) {
     for (DiskId disk : placement.followers()) {
       if (!includes(disk)) {
-        FollowerProgress follower =
-            new FollowerProgress(writer, owner.replicatorTo(disk), owner.barrierAt(disk));
+        FollowerProgress follower = new FollowerProgress(writer, owner.replicatorTo(disk));
         followers.add(follower);
-        replicas.add(follower);
+
         peers.watch(disk);
         if (follower.sent < writer.end()) {
           follower.replicator.markLagging(follower);
@@ -157,63 +153,37 @@ final class FollowerQuorum {
   }
 
   void flushedLocally(long position) {
-    own.flushed = position;
+    flushedLocally = position;
   }
 
   long flushedLocally() {
-    return own.flushed;
+    return flushedLocally;
   }
 
   /** How far every replica has flushed, the writer's own copy included. */
   long flushedEverywhere() {
-    return Math.min(own.flushed, flushedOnAll());
+    return Math.min(flushedLocally, flushedOnAll());
   }
 
   /** How far a majority has flushed, and at least {@code known}. */
   long flushedOnMajority(long known) {
-    return onMajority(replica -> replica.flushed, known);
-  }
-
-  /**
-   * How far records may be acknowledged, and at least {@code known}. One restored disk cannot take
-   * a record that all have flushed. It can take one that only two have, so each of those must have
-   * the other's watermark on disk, which proves the rollback. The vnode must also have {@code
-   * confirmed} that it is older than any revival from the third.
-   */
-  long committable(long known, long confirmed) {
-    return onMajority(
-        replica -> Math.min(replica.witnessed, confirmed), Math.max(known, flushedEverywhere()));
-  }
-
-  /** Has the holders of the records between these positions flush each other's watermarks. */
-  void witness(long committed, long flushedOnMajority) {
-    List<DiskId> holders =
-        followers.stream()
-            .filter(follower -> follower.flushed > committed)
-            .map(follower -> follower.replicator.disk())
-            .toList();
-    for (ReplicaProgress replica : replicas) {
-      if (replica.flushed > committed) {
-        replica.witness(Math.min(replica.flushed, flushedOnMajority), holders, writer::advance);
-      }
-    }
-  }
-
-  private long onMajority(ToLongFunction<ReplicaProgress> positionOf, long known) {
-    long reached = known;
-    for (ReplicaProgress candidate : replicas) {
-      long position = positionOf.applyAsLong(candidate);
-      int holders = 0;
-      for (ReplicaProgress replica : replicas) {
-        holders += positionOf.applyAsLong(replica) >= position ? 1 : 0;
-      }
-      reached = holders >= majority ? Math.max(reached, position) : reached;
+    long reached = isOnMajority(flushedLocally) ? Math.max(known, flushedLocally) : known;
+    for (FollowerProgress follower : followers) {
+      reached = isOnMajority(follower.flushed) ? Math.max(reached, follower.flushed) : reached;
     }
     return reached;
   }
 
+  private boolean isOnMajority(long position) {
+    int holders = flushedLocally >= position ? 1 : 0;
+    for (FollowerProgress follower : followers) {
+      holders += follower.flushed >= position ? 1 : 0;
+    }
+    return holders >= majority;
+  }
+
   private void release(FollowerProgress follower) {
-    replicas.remove(follower);
+
     follower.replicator.remove(follower);
     peers.unwatch(follower.replicator.disk());
   }

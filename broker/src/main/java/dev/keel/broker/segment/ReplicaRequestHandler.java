@@ -23,7 +23,6 @@ import dev.keel.protocol.wire.DataRequest.FillCopy;
 import dev.keel.protocol.wire.DataRequest.MeasureCopies;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.protocol.wire.DataRequest.Replicate;
-import dev.keel.protocol.wire.DataRequest.SaveWatermarks;
 import dev.keel.protocol.wire.DataRequest.Seek;
 import dev.keel.protocol.wire.DataRequest.SeekEach;
 import dev.keel.protocol.wire.DataRequest.StoreSettings;
@@ -107,10 +106,6 @@ public final class ReplicaRequestHandler {
       }
     }
     store.afterFlush(() -> done.ok(new Replicate.Rejections(rejections, context.tenure())));
-  }
-
-  public void saveWatermarks(SaveWatermarks request, Callback<Done> done) {
-    context.watermarks().save(request.relayed(), done);
   }
 
   /**

@@ -309,7 +309,7 @@ final class Replicator {
 
   /**
    * With less in flight than the producers have, a follower with a slow disk would never catch up,
-   * and every commit would pay for a {@link WatermarkBarrier}.
+   * and every commit would pay for a {@link RevivalCheck}.
    */
   private long catchUpWindowBytes() {
     return Math.min(CATCH_UP_WINDOW_BYTES + uncommittedBytes.getAsLong(), LIVE_WINDOW_BYTES);

@@ -264,18 +264,20 @@ final class SegmentWriter implements SegmentTail {
     }
     long flushedBefore = flushedOnMajority;
     flushedOnMajority = quorum.flushedOnMajority(flushedOnMajority);
-    committed = quorum.committable(committed, revivalCheck.confirmed());
+    // A record that one replica lacks must be known to be older than any revival from that one.
+    long confirmed = Math.min(flushedOnMajority, revivalCheck.confirmed());
+    committed = Math.max(committed, Math.max(confirmed, quorum.flushedEverywhere()));
     while (!pendingAcks.isEmpty() && pendingAcks.getFirst().end() <= committed) {
       completeAck(pendingAcks.removeFirst(), Result.ok(Done.DONE));
     }
     if (stopping && pendingAcks.isEmpty()) {
       close();
     }
-    // Waiting for the slowest replica is mostly quicker than a flush of the watermarks, and than
+    // Waiting for the slowest replica is mostly quicker than asking the vnode, and than
     // asking the gate, since a permit covers only what every follower has.
     boolean awaitsAll = !closed && quorum.allCount();
     if (!closed && committed < flushedOnMajority && (!awaitsAll || isOneLate())) {
-      quorum.witness(committed, flushedOnMajority);
+
       revivalCheck.confirm(flushedOnMajority);
     }
     announce(

@@ -39,7 +39,7 @@ public final class SegmentWriters implements ConnectionPool.Listener {
   private final DataContext context;
   private final Map<SegmentId, SegmentWriter> writing = new LinkedHashMap<>();
   private final Map<DiskId, Replicator> replicators = new HashMap<>();
-  private final Map<DiskId, WatermarkBarrier> barriers = new HashMap<>();
+
   private final Map<SegmentId, List<DiskId>> followersAtRecovery = new HashMap<>();
   private final LoadShedder shedder;
   private final LoadReporter loads;
@@ -268,10 +268,6 @@ public final class SegmentWriters implements ConnectionPool.Listener {
     return replicators.computeIfAbsent(
         disk,
         unused -> new Replicator(context, disk, () -> uncommittedBytes, notingTenures::request));
-  }
-
-  WatermarkBarrier barrierAt(DiskId disk) {
-    return barriers.computeIfAbsent(disk, unused -> new WatermarkBarrier(context, disk));
   }
 
   void addUncommittedBytes(int bytes) {

@@ -211,14 +211,6 @@ public sealed interface DataRequest<R> extends Request<R> {
   record CheckWatermarks(List<FlushWatermark> watermarks)
       implements DataRequest<Done>, BetweenBrokers {}
 
-  /**
-   * Has a replica flush the watermarks that it has received, among them the caller's, and these
-   * too.
-   */
-  @Tag(170)
-  record SaveWatermarks(List<FlushWatermark> relayed)
-      implements DataRequest<Done>, BetweenBrokers {}
-
   /** Asks for a disk's tenure, and whether it still has all that it had flushed by a watermark. */
   @Tag(155)
   record CheckTenure(Tenure admitted, @Nullable FlushWatermark flushed)
