@@ -40,8 +40,11 @@ final class SegmentFencing {
     <R> void call(DiskId replica, DataRequest<R> request, Callback<R> done);
   }
 
-  /** Hears how the attempt goes. */
-  interface Listener {
+  /** The seal that this is an attempt at. */
+  interface Seal {
+    /** Whether the topic is to be deleted once the segment has ended. */
+    boolean isForDeletion();
+
     /** A replica has flushed its fence. */
     void onFence();
 
@@ -57,7 +60,7 @@ final class SegmentFencing {
 
   private final Caller replicas;
   private final Segment segment;
-  private final Listener listener;
+  private final Seal seal;
   private final Callback<SegmentEnd> done;
   private final Map<DiskId, Fence.Fenced> replies = new LinkedHashMap<>();
 
@@ -70,10 +73,10 @@ final class SegmentFencing {
   private List<Fence.Fenced> deciding = List.of();
   private int completeCopies;
 
-  SegmentFencing(Caller replicas, Segment segment, Listener listener, Callback<SegmentEnd> done) {
+  SegmentFencing(Caller replicas, Segment segment, Seal seal, Callback<SegmentEnd> done) {
     this.replicas = replicas;
     this.segment = segment;
-    this.listener = listener;
+    this.seal = seal;
     this.done = done;
   }
 
@@ -92,7 +95,7 @@ final class SegmentFencing {
   }
 
   private void onFenced(DiskId replica, Fence.Fenced fenced) {
-    listener.onFence();
+    seal.onFence();
     replies.put(replica, fenced);
     if (deciding.isEmpty()) {
       decide();
@@ -120,7 +123,7 @@ final class SegmentFencing {
       List<DiskId> silent = FenceQuorum.silentOf(segment.placement(), replies.values());
       if (silent.size() == failures.size()) {
         Mark.SEAL_WAITS_FOR_A_SILENT_REPLICA.reach();
-        listener.onWaitingFor(silent);
+        seal.onWaitingFor(silent);
         done.fail(failures.getLast());
       }
     }
@@ -165,7 +168,8 @@ final class SegmentFencing {
 
   /**
    * Any quorum may decide, so with no room to copy the longest, the shortest copies do, if they are
-   * one. The longest of those is on a majority already.
+   * one. The longest of those is on a majority already. If they are no quorum the seal waits for
+   * room, but a deletion must not, since it makes room.
    */
   private void endWithoutCopying(List<Fence.Fenced> all, Failure noRoom) {
     all.forEach(fenced -> replies.put(fenced.witness().disk(), fenced));
@@ -179,6 +183,8 @@ final class SegmentFencing {
     if (quorumOf(shortest).decides()) {
       Mark.SEAL_ENDS_WITHOUT_COPYING.reach();
       finish(shortest);
+    } else if (seal.isForDeletion()) {
+      finish(all);
     } else {
       done.fail(noRoom);
     }

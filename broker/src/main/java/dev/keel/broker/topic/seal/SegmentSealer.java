@@ -238,8 +238,7 @@ public final class SegmentSealer {
             });
     Runnable fence =
         () ->
-            new SegmentFencing(
-                    replicas, segment, new FencingListener(topic, range), orFromSurvivors)
+            new SegmentFencing(replicas, segment, new RangeSeal(topic, range), orFromSurvivors)
                 .start(context.view().get());
     if (context.replicas().isDown(range.writer())) {
       fence.run();
@@ -320,13 +319,18 @@ public final class SegmentSealer {
     sealJob.ids().forEach(waiters::wake);
   }
 
-  private final class FencingListener implements SegmentFencing.Listener {
+  private final class RangeSeal implements SegmentFencing.Seal {
     private final Topic topic;
     private final ActiveRange range;
 
-    FencingListener(Topic topic, ActiveRange range) {
+    RangeSeal(Topic topic, ActiveRange range) {
       this.topic = topic;
       this.range = range;
+    }
+
+    @Override
+    public boolean isForDeletion() {
+      return SealPlan.DELETE.equals(range.sealing()) || awaitingDeletion.contains(topic.id());
     }
 
     @Override
