@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.Start;
 import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.common.ErrorCode;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
@@ -17,7 +18,9 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** What the witness of a late rollback brings back from the first history, besides Raft logs. */
+/**
+ * A late rollback takes nothing back, unless its witness is given up. That disk may still return.
+ */
 class AfterALateRollbackTest {
 
   private final LateRollback rollback = new LateRollback(3);
@@ -26,6 +29,25 @@ class AfterALateRollbackTest {
   AfterALateRollbackTest() {
     cluster.createTopic(TOPIC);
     cluster.publish(TOPIC, "a1");
+  }
+
+  @Test
+  void withoutAnOperatorNoCreationAndNoDeletionIsTakenBack() {
+    rollback.takeBack(
+        () -> {
+          createWith("d1");
+          cluster.await(cluster.admin().deleteTopic(TOPIC));
+        });
+    assertThat(cluster.awaitFailure(cluster.admin().describeTopic(TOPIC)).code())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+
+    rollback.witness.start();
+    rollback.awaitRepair();
+
+    assertThat(cluster.readValues("departures", Start.EARLIEST)).containsExactly("d1");
+    assertThat(cluster.awaitFailure(cluster.admin().describeTopic(TOPIC)).code())
+        .isEqualTo(ErrorCode.NO_SUCH_TOPIC);
+    assertThat(status().orphanedTails()).isEmpty();
   }
 
   @Test
@@ -41,7 +63,7 @@ class AfterALateRollbackTest {
 
   @Test
   void theyAreKeptThroughSplitsAndRestartsUntilTheyAreDiscarded() {
-    rollback.takeBackAndCatch(() -> createWith("d1"), () -> createWith("d2"));
+    rollback.loseAndCatch(() -> createWith("d1"), () -> createWith("d2"));
     cluster.await(cluster.admin().splitAllVnodes());
     cluster.brokers().forEach(SimBroker::restart);
     cluster.runFor(Duration.ofMinutes(1));
@@ -60,7 +82,7 @@ class AfterALateRollbackTest {
 
   @Test
   void theyDoNotDisplaceATopicOfTheSameNameWhenTheVnodeIsRecovered() {
-    rollback.takeBackAndCatch(
+    rollback.loseAndCatch(
         () -> {
           cluster.createTopic("raises-the-layout-version");
           createWith("d1");
@@ -129,7 +151,7 @@ class AfterALateRollbackTest {
   void laterRecordsAreKeptThoughASplitWasTakenBack() {
     List<String> topics = List.of("t0", "t1", "t2", "t3");
     topics.forEach(cluster::createTopic);
-    rollback.takeBackAndCatch(
+    rollback.loseAndCatch(
         this::splitVnode, () -> topics.forEach(topic -> cluster.publish(topic, "a2")));
 
     for (String topic : topics) {
@@ -143,7 +165,7 @@ class AfterALateRollbackTest {
   void thatSplitCanBeMadeAgain() {
     List<String> topics = List.of("t0", "t1", "t2", "t3");
     topics.forEach(cluster::createTopic);
-    rollback.takeBackAndCatch(
+    rollback.loseAndCatch(
         this::splitVnode, () -> topics.forEach(topic -> cluster.publish(topic, "a2")));
 
     splitVnode();
@@ -184,7 +206,7 @@ class AfterALateRollbackTest {
   }
 
   private void takeBack(Runnable firstHistory) {
-    rollback.takeBackAndCatch(firstHistory, () -> cluster.publish(TOPIC, "a2"));
+    rollback.loseAndCatch(firstHistory, () -> cluster.publish(TOPIC, "a2"));
   }
 
   private ClusterStatus status() {

@@ -3,9 +3,11 @@ package dev.keel.lab.cluster.scenario.disks;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.TopicName;
@@ -13,15 +15,20 @@ import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.protocol.wire.TopicRequest.Roll;
 import dev.keel.simulator.Drive;
 import dev.keel.simulator.World;
-import dev.keel.simulator.testing.ExpectedToFail;
+import dev.keel.simulator.testing.Reaches;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A witness has deleted a segment of which the restored disk had no copy to rebuild. */
+/**
+ * A witness has deleted a segment of which the restored disk had no copy to rebuild. The deletion
+ * stands, unless an operator gives up the only disk that still has its entry.
+ */
 class DeletionTakenBackTest {
   private final SimCluster cluster = new SimCluster(new World(1), 5, 1, StorageSettings.TINY);
   private final List<SimBroker> ofVnode =
@@ -40,23 +47,41 @@ class DeletionTakenBackTest {
   private final List<SimBroker> witnesses = List.of(ofVnode.get(1), others.getFirst());
   private final List<SimBroker> bystanders = List.of(ofVnode.getLast(), others.getLast());
 
-  /** The first run is the control. */
-  @ParameterizedTest(name = "deleted: {0}")
-  @ValueSource(booleans = {false, true})
-  @ExpectedToFail(bug = 229, with = "the copies", cases = 2)
-  void theStatusCountsOnlyCopiesThatExist(boolean deleted) {
-    String topic =
-        IntStream.range(0, 60)
-            .mapToObj(i -> "t" + i)
-            .filter(this::createsItApartFromTheRestored)
-            .findFirst()
-            .orElseThrow();
+  private final String topic =
+      IntStream.range(0, 60)
+          .mapToObj(i -> "t" + i)
+          .filter(this::createsItApartFromTheRestored)
+          .findFirst()
+          .orElseThrow();
+  private final SegmentId segment = cluster.describe(topic).ranges().getFirst().id();
+
+  @BeforeEach
+  void sealASegment() {
     cluster.publish(topic, "a1");
-    SegmentId segment = cluster.describe(topic).ranges().getFirst().id();
     cluster.await(
         RawClient.posingAsBroker(cluster)
             .send(cluster.leaderFor(topic), new Roll(new TopicName(topic), segment)));
     cluster.runFor(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void aRestoreAloneTakesNoDeletionBack() {
+    takeBack(() -> cluster.await(cluster.admin().deleteTopic(topic)));
+    assertThat(cluster.awaitFailure(cluster.admin().describeTopic(topic)).code())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+
+    startWitnesses();
+
+    assertThat(cluster.awaitFailure(cluster.admin().describeTopic(topic)).code())
+        .isEqualTo(ErrorCode.NO_SUCH_TOPIC);
+    assertThat(cluster.brokers()).noneMatch(broker -> holds(broker, segment));
+  }
+
+  /** The first run is the control. */
+  @ParameterizedTest(name = "deleted: {0}")
+  @ValueSource(booleans = {false, true})
+  @Reaches(Mark.SEALED_COPIES_ARE_VERIFIED)
+  void theStatusCountsOnlyCopiesThatExist(boolean deleted) {
 
     takeBack(
         () -> {
@@ -64,6 +89,9 @@ class DeletionTakenBackTest {
             cluster.await(cluster.admin().deleteTopic(topic));
           }
         });
+    cluster.giveUp(witnesses.getFirst());
+    startWitnesses();
+
     cluster.awaitStatus(status -> status.underReplicated() == 0);
 
     assertThat(cluster.brokers().stream().filter(broker -> holds(broker, segment)))
@@ -88,6 +116,9 @@ class DeletionTakenBackTest {
     restored.start();
     bystanders.forEach(SimBroker::start);
     cluster.runFor(Duration.ofSeconds(4));
+  }
+
+  private void startWitnesses() {
     witnesses.forEach(SimBroker::start);
     cluster.runFor(Duration.ofMinutes(1));
   }

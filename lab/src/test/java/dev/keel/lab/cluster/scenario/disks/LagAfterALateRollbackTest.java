@@ -65,6 +65,7 @@ class LagAfterALateRollbackTest {
     restored.start();
     bystanders.forEach(SimBroker::start);
     cluster.runFor(WHILE);
+    witnesses.stream().filter(replicasFor(topic)::contains).forEach(cluster::giveUp);
     witnesses.forEach(SimBroker::start);
     cluster.runFor(Duration.ofSeconds(30));
   }

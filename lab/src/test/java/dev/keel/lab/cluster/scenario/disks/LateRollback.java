@@ -16,8 +16,8 @@ import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
 
-/** Three brokers and one vnode. One broker is restored while the only one that can tell is down. */
-final class LateRollback {
+/** Three brokers. One is restored while the only one that can tell is down. */
+public final class LateRollback {
   static final String TOPIC = "arrivals";
   static final Duration WHILE = Duration.ofSeconds(3);
 
@@ -26,34 +26,58 @@ final class LateRollback {
   final SimBroker restored;
   final SimBroker bystander;
 
+  /** With one vnode, whose leader is the witness. */
   LateRollback(int seed) {
-    cluster = new SimCluster(new World(seed), 3, 1, StorageSettings.TINY);
-    witness = cluster.leaderFor(TOPIC);
+    this(new SimCluster(new World(seed), 3, 1, StorageSettings.TINY));
+  }
+
+  private LateRollback(SimCluster cluster) {
+    this(cluster, cluster.leaderFor(TOPIC));
+  }
+
+  public LateRollback(SimCluster cluster, SimBroker witness) {
+    this.cluster = cluster;
+    this.witness = witness;
     restored = cluster.othersThan(witness).getFirst();
     bystander = cluster.othersThan(witness).getLast();
   }
 
-  /** Afterwards only the witness knows of the first history, and it is down. */
-  void takeBack(Runnable firstHistory) {
-    takeBack(witness, firstHistory);
+  /** Afterwards only the witness knows of the first history. It is down, and the others wait. */
+  public void takeBack(Runnable firstHistory) {
+    restoreAfter(firstHistory, false);
+    cluster.runFor(WHILE);
   }
 
-  /** The same with a broker that has replaced the witness. */
-  void takeBack(SimBroker knowing, Runnable firstHistory) {
+  /** The same, and then an operator ends the wait, and so loses the first history. */
+  public void lose(Runnable firstHistory) {
+    takeBack(firstHistory);
+    cluster.giveUp(witness);
+    cluster.awaitStatus(ClusterStatus::isServing);
+  }
+
+  /** The machine goes back with its memory, so it has its continuity proof, and nobody waits. */
+  public void rewindWithMemory(Runnable firstHistory) {
+    restoreAfter(firstHistory, true);
+  }
+
+  private void restoreAfter(Runnable firstHistory, boolean withMemory) {
     bystander.machine().kill();
     cluster.runFor(WHILE);
     Drive.Copy backup = restored.machine().drive().copy();
+    var memory = restored.machine().runDirectory().copy();
     firstHistory.run();
-    knowing.machine().kill();
+    witness.machine().kill();
     restored.machine().drive().restore(backup);
+    if (withMemory) {
+      restored.machine().runDirectory().replaceAll(memory);
+    }
     restored.start();
     bystander.start();
-    cluster.runFor(WHILE);
   }
 
   /** The witness returns after the second history, and has time to audit its copies. */
-  void takeBackAndCatch(Runnable firstHistory, Runnable secondHistory) {
-    takeBack(firstHistory);
+  void loseAndCatch(Runnable firstHistory, Runnable secondHistory) {
+    lose(firstHistory);
     secondHistory.run();
     witness.start();
     cluster.runFor(Duration.ofMinutes(1));

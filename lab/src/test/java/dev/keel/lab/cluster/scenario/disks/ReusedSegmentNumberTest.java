@@ -15,7 +15,7 @@ import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/** As in {@link LateRollbackTest}, and the sound broker that knows of the rollback must go on. */
+/** As in {@link LateRollbackTest}, and the writer that was given up comes back with its records. */
 class ReusedSegmentNumberTest {
   private static final String TOPIC = "arrivals";
 
@@ -46,6 +46,7 @@ class ReusedSegmentNumberTest {
     restored.machine().drive().restore(backup);
     cluster.world().heal();
     restored.start();
+    cluster.giveUp(witness);
     cluster.awaitStatus(ClusterStatus::isServing);
     cluster.publish(TOPIC, "a4", "a5");
     roll();

@@ -11,9 +11,11 @@ import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.Mark;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.simulator.Drive;
+import dev.keel.simulator.Machine;
 import dev.keel.simulator.testing.Reaches;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +29,32 @@ class SealOnFullDisksTest {
   @Reaches(Mark.SEAL_ENDS_WITHOUT_COPYING)
   void theSealKeepsWhatWasAcknowledgedAndTheTopicCanBeDeleted(long seed, boolean behind) {
     SimCluster cluster = new SimCluster(seed);
+    leaveABatchOnTheWriterAlone(cluster, behind, Machine::kill);
+
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1", "a2");
+    assertThat(cluster.awaitStatus(ClusterStatus::isServing).orphanedTails()).isEmpty();
+    cluster.await(cluster.admin().deleteTopic(TOPIC));
+  }
+
+  /** A follower may have acknowledged the batch, and been restored from before it. */
+  @ParameterizedTest(name = "seed {0}, deleted: {1}")
+  @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+  void afterAPowerCutTheSealWaitsForRoomOrADeletion(long seed, boolean deleted) {
+    SimCluster cluster = new SimCluster(seed);
+    leaveABatchOnTheWriterAlone(cluster, false, Machine::cutPower);
+    assertThat(cluster.describe(TOPIC).sealedSegments()).isZero();
+
+    if (deleted) {
+      cluster.await(cluster.admin().deleteTopic(TOPIC));
+    } else {
+      cluster.brokers().forEach(broker -> broker.machine().drive().removeLimit());
+      cluster.runFor(Duration.ofSeconds(10));
+      assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).hasSize(3).startsWith("a1", "a2");
+    }
+  }
+
+  private static void leaveABatchOnTheWriterAlone(
+      SimCluster cluster, boolean behind, Consumer<Machine> stop) {
     Segment segment = cluster.createTopic(TOPIC).ranges().getFirst();
     SimBroker writer = cluster.writerOf(TOPIC);
     List<SimBroker> followers = cluster.othersThan(writer);
@@ -42,7 +70,8 @@ class SealOnFullDisksTest {
         producer.produce(writer, segment, 0, 1, "a" + Incompressible.text(300_000));
     cluster.runFor(Duration.ofMillis(100));
     assertThat(unacknowledged).isNotDone();
-    cluster.brokers().forEach(broker -> broker.machine().cutPower());
+    cluster.brokers().forEach(broker -> stop.accept(broker.machine()));
+    followers.forEach(each -> cluster.world().breakConnections(writer.machine(), each.machine()));
     cluster.world().heal();
     writer.start();
 
@@ -54,10 +83,6 @@ class SealOnFullDisksTest {
       follower.start();
     }
     cluster.runFor(Duration.ofSeconds(10));
-
-    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1", "a2");
-    assertThat(cluster.awaitStatus(ClusterStatus::isServing).orphanedTails()).isEmpty();
-    cluster.await(cluster.admin().deleteTopic(TOPIC));
   }
 
   /** The two that answer cannot know whether the third had the batch, and here it had. */

@@ -154,6 +154,10 @@ class OfflineRangeTest {
 
     doomed.getFirst().start();
     cluster.awaitStatus(status -> status.isServing() && !status.offlineTopics().contains(topic));
+    // It has lost power, so only the other lost broker could show that it has lost nothing.
+    cluster.runFor(A_WHILE);
+    assertThat(cluster.describe(topic).ranges()).extracting(Segment::id).contains(segment.id());
+    cluster.giveUp(doomed.getLast());
     cluster.publish(topic, "a4");
 
     assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a1", "a2", "a3", "a4");

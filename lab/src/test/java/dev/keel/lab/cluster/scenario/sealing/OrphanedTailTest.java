@@ -11,6 +11,7 @@ import dev.keel.common.ErrorCode;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.scenario.disks.LateRollback;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.Boot;
@@ -49,6 +50,7 @@ class OrphanedTailTest {
   private final SimBroker writer = cluster.writerOf("arrivals");
   private final SimBroker follower = cluster.othersThan(writer).getFirst();
   private final SimBroker bystander = cluster.othersThan(writer).getLast();
+  private final LateRollback rollback = new LateRollback(cluster, writer);
   private final RawClient peer = RawClient.posingAsBroker(cluster);
 
   @Test
@@ -160,7 +162,12 @@ class OrphanedTailTest {
   @ParameterizedTest
   @ValueSource(ints = {1_000, 0})
   void andThoughTheirHolderCrashedAtOnce(int millisToLive) {
-    sealWithoutTheWriter(() -> cluster.runFor(Duration.ofMillis(millisToLive)), "a2");
+    rollback.lose(
+        () -> {
+          cluster.publish("arrivals", "a2");
+          cluster.runFor(Duration.ofMillis(millisToLive));
+        });
+    cluster.publish("arrivals", "a4");
 
     writer.start();
     cluster.runFor(Duration.ofSeconds(30));
@@ -178,6 +185,7 @@ class OrphanedTailTest {
     writer.machine().drive().restore(backup);
     writer.start();
     bystander.start();
+    cluster.giveUp(follower);
     cluster.publish("arrivals", "a4");
 
     follower.start();
@@ -188,18 +196,27 @@ class OrphanedTailTest {
 
   /** The writer's disk is slow, so the followers alone hold the record. */
   @Test
-  void orOneOfTwoFollowers() {
+  void aRecordThatOnlyTheFollowersHeldOutlivesTheRestoreOfOne() {
     cluster.publish("arrivals", "a1");
     cluster.runFor(WHILE);
     Drive.Copy backup = follower.machine().drive().copy();
     writer.machine().drive().setUsualFlush(WHILE, WHILE);
-    // So only the writer can pass one follower's watermark to the other.
+    // So the bystander cannot tell that the follower was restored.
     cluster.world().cut(follower.machine(), bystander.machine());
     cluster.publish("arrivals", "a2");
     cluster.brokers().forEach(broker -> broker.machine().cutPower());
     follower.machine().drive().restore(backup);
 
-    assertThat(follower.wouldBeQuarantinedBy(bystander)).isTrue();
+    cluster.world().heal();
+    writer.machine().drive().setSteadyFlush(Duration.ofMillis(1));
+    writer.start();
+    follower.start();
+    cluster.runFor(Duration.ofSeconds(30));
+    bystander.start();
+
+    assertThat(cluster.awaitStatus(status -> status.underReplicated() == 0).orphanedTails())
+        .isEmpty();
+    assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsExactly("a1", "a2");
   }
 
   /** The first run is the control: the writer has died before the record is sent. */
@@ -262,6 +279,7 @@ class OrphanedTailTest {
     restored.machine().drive().restore(backup);
     restored.start();
     away.start();
+    cluster.giveUp(holder);
     cluster.await(producer.send("arrivals", "a", "same"));
     cluster.await(cluster.admin().merge("arrivals", Bytes.utf8("a")));
     holder.start();
@@ -304,7 +322,11 @@ class OrphanedTailTest {
 
   @Test
   void aDrainOfTheirHolderWaitsUntilTheyAreDiscarded() {
-    OrphanedTail tail = sealOutByRollback("a2");
+    sealWithoutTheWriter("a2");
+    writer.start();
+    cluster.runUntil(() -> follower.timesQuarantined() == 1);
+    OrphanedTail tail =
+        cluster.awaitStatus(status -> !status.orphanedTails().isEmpty()).orphanedTails().getFirst();
     cluster.addBroker();
     cluster.awaitStatus(status -> status.view().map().serving().size() == 4);
     String holder = writer.toString();
@@ -500,7 +522,10 @@ class OrphanedTailTest {
     assertThat(cluster.awaitFailure(answer).code()).isEqualTo(ErrorCode.CONFLICT);
   }
 
-  /** The follower acknowledges the values, is restored from before them, and helps to seal. */
+  /**
+   * The follower acknowledges the values, goes back with its memory to before them, and helps to
+   * seal.
+   */
   private void sealWithoutTheWriter(String... values) {
     sealWithoutTheWriter(this::letWatermarksBeSaved, values);
   }
@@ -512,27 +537,23 @@ class OrphanedTailTest {
   }
 
   private void rollBackTheFollower(Runnable beforeTheCrash, String... values) {
-    bystander.machine().kill();
-    cluster.runFor(WHILE);
-    Drive.Copy backup = follower.machine().drive().copy();
-    cluster.publish("arrivals", values);
-    beforeTheCrash.run();
-    writer.machine().kill();
-    follower.machine().drive().restore(backup);
-    follower.start();
-    bystander.start();
+    rollback.rewindWithMemory(
+        () -> {
+          cluster.publish("arrivals", values);
+          beforeTheCrash.run();
+        });
   }
 
   private void letWatermarksBeSaved() {
     cluster.runFor(Duration.ofSeconds(1));
   }
 
+  /** The follower is restored, an operator gives the writer up, and the writer comes back. */
   private OrphanedTail sealOutByRollback(String... values) {
-    sealWithoutTheWriter(values);
+    rollback.lose(() -> cluster.publish("arrivals", values));
+    cluster.publish("arrivals", "a4");
     writer.start();
-    cluster.runUntil(() -> follower.timesQuarantined() == 1);
-    cluster.awaitStatus(status -> status.underReplicated() == 0);
-    cluster.runFor(WHILE);
+    cluster.runFor(Duration.ofSeconds(30));
 
     List<OrphanedTail> tails = status().orphanedTails();
     assertThat(tails).extracting(OrphanedTail::records).containsExactly((long) values.length);

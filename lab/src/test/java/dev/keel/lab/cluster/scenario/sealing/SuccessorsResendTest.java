@@ -11,9 +11,9 @@ import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.scenario.disks.LateRollback;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.topic.OrphanedTail;
-import dev.keel.simulator.Drive;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -119,19 +119,15 @@ class SuccessorsResendTest {
     cluster.await(feed.send(TOPIC, "a", "a0"));
     SimBroker writer = cluster.writerOf(TOPIC);
     SimBroker restored = cluster.othersThan(writer).getFirst();
-    SimBroker away = cluster.othersThan(writer).getLast();
-    away.machine().kill();
-    cluster.runFor(WHILE);
-    Drive.Copy backup = restored.machine().drive().copy();
-    cluster.publish(TOPIC, "a1");
-    restored.machine().pause();
-    var unused = feed.send(TOPIC, "a", "a-resent");
-    cluster.runFor(Duration.ofMillis(100));
-    host.machine().kill();
-    writer.machine().kill();
-    restored.machine().drive().restore(backup);
-    restored.start();
-    away.start();
+    new LateRollback(cluster, writer)
+        .lose(
+            () -> {
+              cluster.publish(TOPIC, "a1");
+              restored.machine().pause();
+              var unused = feed.send(TOPIC, "a", "a-resent");
+              cluster.runFor(Duration.ofMillis(100));
+              host.machine().kill();
+            });
     cluster.publish(TOPIC, "a2");
     writer.start();
     cluster.runFor(Duration.ofSeconds(30));
