@@ -2,12 +2,14 @@ package dev.keel.lab.cluster.simulation.faults;
 
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.traffic.RandomChoices;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Brokers that come, and go for good. */
 final class SimRoster {
   private static final int MOST_NEWCOMERS = 2;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
   private final FaultContext context;
   private final RandomChoices random;
@@ -45,11 +47,47 @@ final class SimRoster {
   /** Loses a broker for good, and starts another if too few would be left. */
   void destroy(SimBroker victim) {
     context.runLog().count(FaultCase.BROKER_LOST_DURING_DRAIN, isDraining() ? 1 : 0);
+    switchOffForGood(victim);
+    addSuccessorIfNeeded(victim);
+  }
+
+  private void switchOffForGood(SimBroker victim) {
     diskDamageLimit.begin(victim);
     simCrashFaults.destroy(victim);
     diskDamageLimit.noteDestroyed(victim);
-    addSuccessorIfNeeded(victim);
     diskDamageLimit.awaitRepair();
+    giveUpOnceAwaited(victim);
+  }
+
+  private void giveUpOnceAwaited(SimBroker gone) {
+    context.when(() -> isAwaited(gone), () -> giveUp(gone));
+  }
+
+  private boolean isAwaited(SimBroker gone) {
+    return context.brokers().stream()
+        .flatMap(broker -> broker.view().stream())
+        .flatMap(view -> view.awaitedDisks().stream().flatMap(disk -> view.nameOf(disk).stream()))
+        .anyMatch(gone.id()::equals);
+  }
+
+  /** As the status tells an operator to, when a replica set waits for a broker that is gone. */
+  private void giveUp(SimBroker gone) {
+    context.runLog().note("give up " + gone);
+    var unused =
+        context
+            .cluster()
+            .admin()
+            .giveUps()
+            .ofBrokers(List.of(gone.toString()), true)
+            .whenComplete(
+                (plan, failure) -> {
+                  if (failure == null) {
+                    context.runLog().count(FaultCase.AWAITED_BROKER_GIVEN_UP);
+                  } else {
+                    context.runLog().note("the give-up failed: " + failure.getMessage());
+                  }
+                  context.world().after(RETRY_DELAY, () -> giveUpOnceAwaited(gone));
+                });
   }
 
   /**
