@@ -41,7 +41,7 @@ public sealed interface VnodeCommand {
 
   /**
    * The first command after the terms have jumped, and so entries may have been lost. It skips
-   * every counter beyond those that they can have used, and drops all members.
+   * every counter beyond those that they can have used.
    */
   @Tag(45)
   record SkipCounters() implements VnodeCommand {}

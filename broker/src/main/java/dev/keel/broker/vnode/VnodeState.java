@@ -186,7 +186,7 @@ public final class VnodeState implements StateMachine<VnodeCommand, Done> {
 
   private Result<Done> skipCounters(Term term) {
     long floor = topics.skipCountersBy(COUNTER_SKIP);
-    groups = groups.restart(group -> true, new Generation(floor));
+    groups = groups.skipTo(new Generation(floor));
     termOfLastSkip = term;
     return APPLIED;
   }

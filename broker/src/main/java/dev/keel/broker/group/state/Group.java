@@ -242,10 +242,28 @@ public record Group(
 
   /** After a recovery nothing is known of who holds keys or permits, or of what was handed over. */
   Group restartedAt(Generation first) {
-    List<SubscribedTopic> topics =
-        subscribedTopics.stream().map(topic -> topic.withDormant(false)).toList();
     return new Group(
-        name, first, List.of(), List.of(), topics, HandoverHistory.none(first), first, account);
+        name,
+        first,
+        List.of(),
+        List.of(),
+        awakeTopics(),
+        HandoverHistory.none(first),
+        first,
+        account);
+  }
+
+  /**
+   * After an election that may have lost the last entries. Mostly it has lost none, so the members
+   * keep their places and keys. Only handovers and permits may be unknown.
+   */
+  Group skippedTo(Generation first) {
+    var unknown = new HandoverHistory(handovers.kept(), first, handovers.created());
+    return new Group(name, first, members, released, awakeTopics(), unknown, first, account);
+  }
+
+  private List<SubscribedTopic> awakeTopics() {
+    return subscribedTopics.stream().map(topic -> topic.withDormant(false)).toList();
   }
 
   Group keepingHandovers(int count) {

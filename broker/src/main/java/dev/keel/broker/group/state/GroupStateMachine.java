@@ -224,6 +224,14 @@ public final class GroupStateMachine {
     return next;
   }
 
+  /** The same groups and members, in a generation that no lost entry can have used. */
+  public GroupStateMachine skipTo(Generation first) {
+    GroupStateMachine next = select(name -> true);
+    next.highestDeleted = first;
+    all().forEach(group -> next.keep(group.skippedTo(first)));
+    return next;
+  }
+
   public void save(Consumer<GroupSnapshotItem> out) {
     out.accept(new GroupSnapshotItem.Counters(highestDeleted));
     out.accept(new GroupSnapshotItem.Budget(budget.limitBytes()));

@@ -277,12 +277,13 @@ final class MemberSession {
 
   /**
    * Keys that were {@code kept} go on from where they are, and new ones from the committed cursor.
+   * So do kept keys with no position here: the coordinator has lost their release.
    */
   private void read(Assignment.TopicAssignment share, KeySet kept) {
     OwnedKeys holding = share.ownedKeys();
     StepFunction mine =
         kept.select(dispatcher.positions().getOrDefault(share.topic(), StepFunction.NONE));
-    StepFunction gained = holding.keys().minus(kept).select(share.committed());
+    StepFunction gained = holding.keys().minus(new KeySet(mine)).select(share.committed());
     dispatcher.read(
         holding.topic(), share.topic(), mine.max(gained), holding.keys().minus(holding.revoking()));
   }
