@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.broker.access.AccessListStore;
 import dev.keel.broker.cluster.Membership;
 import dev.keel.broker.identity.DataDirectory;
-import dev.keel.broker.identity.DirectoryStamp;
 import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.broker.identity.DiskQuarantinedException;
 import dev.keel.broker.identity.GivenUpDisks;
@@ -127,9 +126,7 @@ public final class BrokerNode {
             settings.seeds(),
             settings.zone(),
             settings.kafka());
-    var localDisk =
-        new LocalDisk(
-            identity, disk, diskLoop, watermarkTracker, new DirectoryStamp(disk), tenure, givenUp);
+    var localDisk = new LocalDisk(identity, disk, diskLoop, watermarkTracker, tenure, givenUp);
 
     var lastAudit = new LastAudit(disk, diskLoop);
     var proof = new MajorityProof();

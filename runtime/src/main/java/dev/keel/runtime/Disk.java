@@ -39,9 +39,6 @@ public interface Disk {
 
   void flushDirectory();
 
-  /** The stamp of a file that exists. */
-  FileStamp stampOf(String name);
-
   /** How much more the files may grow, just now. Others may be using the same device. */
   long freeBytes();
 

@@ -46,11 +46,6 @@ public abstract class ForwardingDisk implements Disk {
   }
 
   @Override
-  public FileStamp stampOf(String name) {
-    return disk.stampOf(name);
-  }
-
-  @Override
   public long freeBytes() {
     return disk.freeBytes();
   }

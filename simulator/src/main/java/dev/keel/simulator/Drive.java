@@ -50,12 +50,6 @@ public final class Drive {
     disk.replaceAll(copyOf(copy.files));
   }
 
-  /** Does as {@link #restore}, but by copying the files and not the volume: each is a new inode. */
-  public void restoreFiles(Copy copy) {
-    restore(copy);
-    disk.renumberAll();
-  }
-
   public boolean has(String file) {
     return disk.files().containsKey(file);
   }

@@ -21,7 +21,7 @@ final class Inode {
 
   private final Device device;
   private final Sectors sectors = new Sectors();
-  private long number;
+
   private long size;
   private boolean unreadable;
   private boolean prompt;
@@ -35,21 +35,12 @@ final class Inode {
    */
   private final List<Change> failedFlushChanges = new ArrayList<>();
 
-  Inode(Device device, long number) {
+  Inode(Device device) {
     this.device = device;
-    this.number = number;
-  }
-
-  long number() {
-    return number;
-  }
-
-  void renumber(long fresh) {
-    number = fresh;
   }
 
   Inode copyOnto(Device other) {
-    var copy = new Inode(other, number);
+    var copy = new Inode(other);
     copy.sectors.copyFrom(sectors);
     copy.size = size;
     return copy;

@@ -1,11 +1,8 @@
 package dev.keel.simulator;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
 import dev.keel.runtime.DiskFullException;
-import dev.keel.runtime.FileStamp;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -35,7 +32,7 @@ final class SimulatedDisk implements Disk {
   private SortedMap<String, Inode> current = new TreeMap<>();
   private long capacityBytes = UNLIMITED_BYTES;
   private double refusedWriteShare;
-  private long lastInode;
+
   private long writesFailedForSpace;
 
   SimulatedDisk(Device device, RandomGenerator random) {
@@ -58,7 +55,7 @@ final class SimulatedDisk implements Disk {
   }
 
   private Inode create(String name) {
-    var inode = new Inode(device, ++lastInode);
+    var inode = new Inode(device);
     edit(names -> names.putIfAbsent(name, inode));
     return inode;
   }
@@ -92,11 +89,6 @@ final class SimulatedDisk implements Disk {
           flushed = oldFlushed;
           edits = oldEdits;
         });
-  }
-
-  @Override
-  public FileStamp stampOf(String name) {
-    return new FileStamp(requireNonNull(current.get(name), name).number(), 0);
   }
 
   @Override
@@ -148,12 +140,8 @@ final class SimulatedDisk implements Disk {
 
   void replaceAll(SortedMap<String, Inode> files) {
     current = files;
-    files.values().forEach(inode -> lastInode = Math.max(lastInode, inode.number()));
-    makeNamesDurable();
-  }
 
-  void renumberAll() {
-    current.values().forEach(inode -> inode.renumber(++lastInode));
+    makeNamesDurable();
   }
 
   /** Losing all, none and just a few each find their own bugs, so each is made likely. */

@@ -2,7 +2,6 @@ package dev.keel.storage;
 
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
-import dev.keel.runtime.FileStamp;
 import dev.keel.runtime.ForwardingFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,11 +25,6 @@ final class FailingDisk implements Disk {
   @Override
   public List<String> list() {
     return disk.list();
-  }
-
-  @Override
-  public FileStamp stampOf(String name) {
-    return disk.stampOf(name);
   }
 
   @Override

@@ -2,7 +2,6 @@ package dev.keel.storage;
 
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
-import dev.keel.runtime.FileStamp;
 import dev.keel.runtime.ForwardingFile;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -39,11 +38,6 @@ record PaddingDisk(Disk disk) implements Disk {
   @Override
   public void flushDirectory() {
     disk.flushDirectory();
-  }
-
-  @Override
-  public FileStamp stampOf(String name) {
-    return disk.stampOf(name);
   }
 
   @Override

@@ -93,7 +93,7 @@ public final class Membership {
   public static final Failure NO_CLUSTER =
       Failure.refused(
           ErrorCode.NOT_INITIALIZED,
-          "This broker has found no cluster yet: run 'keel cluster init' if there is none, or else check --seeds and that most brokers are up (all, if its directory was copied).");
+          "This broker has found no cluster yet: run 'keel cluster init' if there is none, or else check --seeds and that most brokers are up.");
 
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final Failure REVOCATION_UNHEARD =
@@ -197,7 +197,6 @@ public final class Membership {
         new StartupRollbackCheck(
             loop,
             identity,
-            localDisk.doubts(),
             givenUp,
             members,
             mapStore,
@@ -254,7 +253,7 @@ public final class Membership {
     minorityDetector.onChange(() -> declare(declared));
     minorityDetector.onChange(() -> sampler.runRound(minorityDetector.inMinority()));
     rollbackCheck.whenPassed(watermarkTracker::beginPublishing);
-    rollbackCheck.whenPassed(() -> localDisk.diskLoop().execute(localDisk.stamp()::renew));
+
     copyCheck.run(identity.map(), Callback.of(passed -> beginToGossip(loop), onMustStop));
   }
 

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.broker.access.AccessListStore;
 import dev.keel.broker.cluster.map.RootCommand;
 import dev.keel.broker.identity.DataDirectory;
-import dev.keel.broker.identity.DirectoryStamp;
 import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.broker.identity.GivenUpDisks;
 import dev.keel.broker.identity.LocalDisk;
@@ -117,7 +116,6 @@ final class MembershipNode {
                 machine.disk(),
                 diskLoop,
                 watermarkTracker,
-                new DirectoryStamp(machine.disk()),
                 tenure,
                 new GivenUpDisks(machine.disk(), loop, diskLoop)),
             addresses,

@@ -125,7 +125,6 @@ public sealed interface ClusterRequest<R> extends Request<R> {
      * @param neverHadCaller whether the peer's map is later, and has never had the caller's disk
      * @param fencedSince the epoch by which a recovery had given up the caller's disk, if the
      *     peer's watermarks show it to be that very disk; or zero
-     * @param copied whether the peer's directory shows signs of being a copy
      */
     public record Verdict(
         BrokerId peer,
@@ -135,8 +134,7 @@ public sealed interface ClusterRequest<R> extends Request<R> {
         long sinceRemovalNanos,
         boolean onRoster,
         boolean neverHadCaller,
-        long fencedSince,
-        boolean copied) {}
+        long fencedSince) {}
 
     public enum Finding {
       @Tag(0)

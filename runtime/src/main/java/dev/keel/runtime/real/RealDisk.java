@@ -7,7 +7,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.keel.protocol.Invariant;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
-import dev.keel.runtime.FileStamp;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.AsynchronousFileChannel;
@@ -18,12 +17,10 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
@@ -133,12 +130,6 @@ public final class RealDisk implements Disk, AutoCloseable {
   }
 
   @Override
-  public FileStamp stampOf(String name) {
-    Path path = pathOf(name);
-    return FileOperations.get("look at", path, () -> stampOf(path));
-  }
-
-  @Override
   public long freeBytes() {
     return FileOperations.get("measure", directory, device::getUsableSpace);
   }
@@ -191,19 +182,6 @@ public final class RealDisk implements Disk, AutoCloseable {
       }
     }
     return names.stream().sorted().toList();
-  }
-
-  private static FileStamp stampOf(Path path) throws IOException {
-    if (!path.getFileSystem().supportedFileAttributeViews().contains("unix")) {
-      return new FileStamp(0, nanosOf(Files.getAttribute(path, "creationTime")));
-    }
-    return new FileStamp(
-        (Long) Files.getAttribute(path, "unix:ino"),
-        nanosOf(Files.getAttribute(path, "unix:ctime")));
-  }
-
-  private static long nanosOf(Object time) {
-    return ((FileTime) time).to(TimeUnit.NANOSECONDS);
   }
 
   /** A failure to look is not taken for absence, which would pass for damage. */

@@ -3,7 +3,6 @@ package dev.keel.storage.space;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
 import dev.keel.runtime.DiskFullException;
-import dev.keel.runtime.FileStamp;
 import dev.keel.runtime.ForwardingFile;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.format.FileKind;
@@ -59,11 +58,6 @@ public final class ReservedDisk implements Disk {
   }
 
   /** Counts as much of the reserve as any file may have. */
-  @Override
-  public FileStamp stampOf(String name) {
-    return disk.stampOf(name);
-  }
-
   @Override
   public long freeBytes() {
     return disk.freeBytes() + Math.max(0, reserve.bytes() - coreBytes - metadata.checkpointBytes());

@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
  * Keeps a disk that a recovery has given up from starting on its old map. Several such disks may be
  * a quorum of that map's roster, and would serve the history that the recovery has ended.
  *
- * <p>A copy is exempt, since a restore may go back to before a recovery.
+ * <p>A disk that its peers find to be an old copy is exempt, since a restore may go back to before
+ * a recovery.
  */
 final class RecoveryFenceCheck {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryFenceCheck.class);
@@ -25,16 +26,15 @@ final class RecoveryFenceCheck {
           "A recovery has given up this data directory, and too few brokers of the recovered cluster are up for it to join anew. Start them with their latest directories, also those that stood in for lost ones. Or, if all brokers were to be restored to before the recovery, stop them all, and empty those directories.");
 
   private final ClusterMapStore mapStore;
-  private final boolean isCopy;
+
   private final Map<BrokerId, Long> fencingEpochs = new HashMap<>();
 
-  RecoveryFenceCheck(ClusterMapStore mapStore, boolean isCopy) {
+  RecoveryFenceCheck(ClusterMapStore mapStore) {
     this.mapStore = mapStore;
-    this.isCopy = isCopy;
   }
 
   void hear(CheckDisk.Verdict verdict) {
-    if (isCopy || verdict.fencedSince() <= mapStore.epoch()) {
+    if (verdict.fencedSince() <= mapStore.epoch()) {
       fencingEpochs.remove(verdict.peer());
     } else if (fencingEpochs.put(verdict.peer(), verdict.fencedSince()) == null) {
       LOG.warn(

@@ -85,7 +85,7 @@ public final class RollbackWitness {
               peer -> peer.equals(verdict.peer()) || asked.brokerNamed(peer).isEmpty());
           boolean wasFenced = fencedPeers.remove(verdict.peer());
           fencedPeers.removeIf(peer -> asked.brokerNamed(peer).isEmpty());
-          if (mapsDisagree && !verdict.copied() && verdict.epoch() < fencedSince(disk)) {
+          if (mapsDisagree && verdict.epoch() < fencedSince(disk)) {
             fencedPeers.add(verdict.peer());
             if (!wasFenced) {
               LOG.warn(

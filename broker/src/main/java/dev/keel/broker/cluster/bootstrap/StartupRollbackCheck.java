@@ -36,8 +36,7 @@ import org.slf4j.LoggerFactory;
  * Keeps a disk that has been rolled back, such as a restored backup, from voting or answering. A
  * starting broker and each of its peers compare their disks with the flush watermarks that the
  * other has seen. The check passes once a quorum agrees both ways. The remaining peers are asked as
- * they come up, and any of them can still fail the check. A directory that is known to be a copy
- * waits for every peer, since the one that is away may be the only one that saw it flush more.
+ * they come up, and any of them can still fail the check.
  *
  * <p>A disagreement does not say which side belongs. So only a peer that has passed can condemn a
  * disk, and it never condemns half of the roster. A starting broker that is ahead of most others
@@ -84,7 +83,7 @@ public final class StartupRollbackCheck {
 
   private final Loop loop;
   private final DiskIdentity identity;
-  private final List<String> doubts;
+
   private final GivenUpDisks givenUp;
   private final MemberList members;
   private final ClusterMapStore mapStore;
@@ -110,13 +109,10 @@ public final class StartupRollbackCheck {
   private long lastEpoch;
   private Set<DiskId> rosterDisks;
   private @Nullable Long lastRemovalNanos;
-  private List<BrokerId> loggedWitnesses = List.of();
 
-  /** {@code doubts} are the signs that the directory is a copy, for the log. */
   public StartupRollbackCheck(
       Loop loop,
       DiskIdentity identity,
-      List<String> doubts,
       GivenUpDisks givenUp,
       MemberList members,
       ClusterMapStore mapStore,
@@ -127,12 +123,12 @@ public final class StartupRollbackCheck {
       Consumer<Failure> onMustStop) {
     this.loop = loop;
     this.identity = identity;
-    this.doubts = doubts;
+
     this.members = members;
     this.mapStore = mapStore;
     this.rosterPeers = rosterPeers;
     this.witness = witness;
-    this.fence = new RecoveryFenceCheck(mapStore, !doubts.isEmpty());
+    this.fence = new RecoveryFenceCheck(mapStore);
     this.confirmation = new MapConfirmation(identity.history(), members, witness, calls);
     this.calls = calls;
     this.onRollback = onRollback;
@@ -163,13 +159,6 @@ public final class StartupRollbackCheck {
 
   public boolean hasPassed() {
     return state == State.PASSED || state == State.PASSED_BY_STAND_INS;
-  }
-
-  /** Whether a disk on the roster has yet to say how far it saw this one flush. */
-  public boolean isAbsent(DiskId disk) {
-    return !identity.isNew()
-        && rosterPeers.others().stream()
-            .anyMatch(peer -> peer.disk().equals(disk) && !answered.contains(peer.id()));
   }
 
   /** The latest epoch of the map that this disk or a peer had when this boot began. */
@@ -232,8 +221,7 @@ public final class StartupRollbackCheck {
                     lastRemovalNanos == null ? Long.MAX_VALUE : loop.nanoTime() - lastRemovalNanos,
                     map != null && map.broker(identity.disk()).isPresent(),
                     map != null && map.hasNeverHad(check.history().disk(), check.epoch()),
-                    witness.fencedSince(check.history().disk()),
-                    !doubts.isEmpty())));
+                    witness.fencedSince(check.history().disk()))));
   }
 
   /** Answers with this broker's map, unless that might be of a history that a restore has ended. */
@@ -271,7 +259,7 @@ public final class StartupRollbackCheck {
 
   /** A peer has refused its map so. A broker that serves would acknowledge what nobody reads. */
   public void stopAsFenced() {
-    if (hasPassed() && doubts.isEmpty()) {
+    if (hasPassed()) {
       stop(RecoveryFenceCheck.FENCED.message());
     }
   }
@@ -411,8 +399,7 @@ public final class StartupRollbackCheck {
     } else if (!witness.areMostBehind(0)
         && !isDisputed()
         && !fence.awaitsRecoveredMap()
-        && rosterPeers.isQuorumToStart(agreeing)
-        && !awaitsWitnesses()) {
+        && rosterPeers.isQuorumToStart(agreeing)) {
       state = restsOnStandIns() ? State.PASSED_BY_STAND_INS : State.PASSED;
       passedNanos = loop.nanoTime();
       listeners.forEach(Runnable::run);
@@ -433,29 +420,6 @@ public final class StartupRollbackCheck {
             .toList();
     long agreed = others.stream().filter(agreeing::contains).count();
     return !standIns.isEmpty() && 1 + agreed <= others.size() - agreed;
-  }
-
-  /**
-   * The lost count too, since a witness may be marked so while this broker waits. One leaves the
-   * roster only when all that it held has been rebuilt, which needs no word of this disk.
-   */
-  private boolean awaitsWitnesses() {
-    if (doubts.isEmpty()) {
-      return false;
-    }
-    List<BrokerId> absent =
-        rosterPeers.others().stream()
-            .map(Broker::id)
-            .filter(peer -> !answered.contains(peer))
-            .toList();
-    if (!absent.isEmpty() && !absent.equals(loggedWitnesses)) {
-      loggedWitnesses = absent;
-      LOG.warn(
-          "This data directory waits for brokers {} to say whether it is an old copy. Start them; for one whose disk is gone for good, start an empty broker with its id. {}",
-          absent,
-          String.join(" ", doubts));
-    }
-    return !absent.isEmpty();
   }
 
   private boolean isDisputed() {

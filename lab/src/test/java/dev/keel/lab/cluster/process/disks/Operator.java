@@ -10,15 +10,11 @@ import dev.keel.client.internal.InternalClient;
 import dev.keel.lab.benchmark.fleet.Folders;
 import dev.keel.lab.cluster.process.fixture.CommandResult;
 import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Handles a cluster of real brokers with the {@code keel} command and the file system alone. */
 final class Operator {
@@ -62,18 +58,6 @@ final class Operator {
     IntStream.of(brokers).forEach(cluster::kill);
     for (int broker : brokers) {
       Folders.delete(directoryOf(broker));
-    }
-  }
-
-  /** Copies the files of a data directory, which has no folders. */
-  static void copy(Path from, Path to) {
-    try (Stream<Path> files = Files.list(from)) {
-      Files.createDirectories(to);
-      for (Path file : files.toList()) {
-        Files.copy(file, to.resolve(file.getFileName()));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 

@@ -5,13 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.keel.broker.identity.DirectoryStamp;
 import dev.keel.cli.terminal.Deadline;
+import dev.keel.cli.terminal.ErrorReporter;
 import dev.keel.client.KeelClient;
 import dev.keel.client.Producer;
 import dev.keel.client.Reader;
 import dev.keel.client.Start;
 import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
 import dev.keel.common.Header;
 import dev.keel.common.NewRecord;
 import dev.keel.lab.benchmark.fleet.Folders;
@@ -24,12 +25,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A restored disk is caught only after it has helped to seal out acknowledged records. */
+/** An operator gives up the only broker that has some acknowledged records, and it returns. */
 class OrphanCommandsIT {
   private static final List<NewRecord> ORPHANS =
       List.of(
@@ -54,18 +56,19 @@ class OrphanCommandsIT {
     // The second write brings broker 1 the mark of the first, whichever of the two is the writer.
     publish(ORPHANS.get(0));
     publish(ORPHANS.get(1));
-    cluster.pause(1);
+    cluster.kill(1);
     cluster.kill(0);
     Folders.delete(restored);
     Folders.copy(backup, restored);
-    // A snapshot of the whole machine would not be known for a copy either.
-    Folders.delete(restored.resolve(DirectoryStamp.FILE));
+
     cluster.restart(0);
     cluster.restart(2);
+    String absent = cluster.brokers().get(1).id();
+    await(() -> cluster.keel("cluster", "give-up", absent, "--accept-loss").status() == 0);
     cluster.awaitServing();
     produce("a\ta4\n");
 
-    cluster.resume(1);
+    cluster.restart(1);
 
     await(() -> cluster.keel("cluster", "status").stdout().contains("ORPHANED TAIL"));
     cluster.awaitServing();
@@ -109,11 +112,18 @@ class OrphanCommandsIT {
     try (KeelClient client = connect();
         Reader reader = client.read("arrivals", Start.EARLIEST).join()) {
       while (all.isEmpty() || !all.getLast().value().equals(Bytes.utf8("end"))) {
-        reader
-            .poll(10, TestProcess.PATIENCE)
-            .join()
-            .records()
-            .forEach(record -> all.add(record.toNewRecord()));
+        try {
+          reader
+              .poll(10, TestProcess.PATIENCE)
+              .join()
+              .records()
+              .forEach(record -> all.add(record.toNewRecord()));
+        } catch (CompletionException failed) {
+          assertThat(ErrorReporter.is(failed, ErrorCode.POSSIBLE_GAP))
+              .as(failed::toString)
+              .isTrue();
+          reader.skipExpired().join();
+        }
       }
     }
     return all;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.Producer;
 import dev.keel.client.internal.InternalClient;
+import dev.keel.lab.benchmark.fleet.Folders;
 import dev.keel.lab.cluster.process.fixture.CommandResult;
 import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
 import java.nio.file.Path;
@@ -27,12 +28,12 @@ class RestoreCommandIT {
     producer.send("arrivals", "a", "a1").join();
     String original = client.clusterAdmin().view().join().map().id().toString();
     brokers.forEach(cluster::kill);
-    brokers.forEach(i -> Operator.copy(operator.directoryOf(i), backup.resolve("broker-" + i)));
+    brokers.forEach(i -> Folders.copy(operator.directoryOf(i), backup.resolve("broker-" + i)));
     brokers.forEach(cluster::restart);
     producer.send("arrivals", "a", "a2").join();
 
     operator.destroy(0, 1, 2);
-    brokers.forEach(i -> Operator.copy(backup.resolve("broker-" + i), operator.directoryOf(i)));
+    brokers.forEach(i -> Folders.copy(backup.resolve("broker-" + i), operator.directoryOf(i)));
     List<String> printed =
         brokers.stream()
             .map(

@@ -8,15 +8,13 @@ import dev.keel.client.Reader;
 import dev.keel.client.Start;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.common.TopicSettings;
+import dev.keel.lab.benchmark.fleet.Folders;
 import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,22 +27,20 @@ class RestoredDirectoryIT {
   @AutoClose private final InternalClient client = InternalClient.connect(cluster.servers());
 
   @Test
-  void theBrokerQuarantinesItAndIsRebuiltWithinTheSameProcess(@TempDir Path backup)
-      throws IOException {
+  void theBrokerQuarantinesItAndIsRebuiltWithinTheSameProcess(@TempDir Path scratch) {
+    Path backup = scratch.resolve("backup");
     Path data = cluster.brokers().getFirst().data();
     client.clusterAdmin().createTopic("arrivals", TopicSettings.DEFAULT).join();
     publish("a1");
     cluster.kill(0);
-    Operator.copy(data, backup);
+    Folders.copy(data, backup);
     cluster.restart(0);
     cluster.kill(1);
     publish("a2");
     cluster.kill(0);
     cluster.restart(1);
-    for (Path file : filesIn(data)) {
-      Files.delete(file);
-    }
-    Operator.copy(backup, data);
+    Folders.delete(data);
+    Folders.copy(backup, data);
 
     cluster.restart(0);
 
@@ -86,11 +82,5 @@ class RestoredDirectoryIT {
 
   private void await(BooleanSupplier condition) {
     assertThat(Deadline.after(PATIENCE).await(condition)).as(cluster::logs).isTrue();
-  }
-
-  private static List<Path> filesIn(Path directory) throws IOException {
-    try (Stream<Path> files = Files.list(directory)) {
-      return files.toList();
-    }
   }
 }

@@ -9,9 +9,11 @@ import dev.keel.protocol.access.AccessPolicy;
 import dev.keel.protocol.access.AccessRule;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.protocol.wire.Frame;
 import dev.keel.runtime.Plane;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,21 @@ final class SecuredCluster {
 
   String create(String name, List<AccessRule> rules, long bytesPerSecond) {
     return cluster.await(tokens().create(name, rules, bytesPerSecond));
+  }
+
+  /** From now on it answers other brokers' startup checks, but gets no verdict on its own. */
+  void keepStarting(SimBroker broker, BooleanSupplier still) {
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              if (still.getAsBoolean()
+                  && sent.from().equals(broker.machine().name())
+                  && Frame.CODEC.decode(sent.frame()) instanceof Frame.Call call
+                  && call.request() instanceof ClusterRequest.CheckDisk) {
+                sent.hold(Duration.ofSeconds(3));
+              }
+            });
   }
 
   void revoke(String name) {

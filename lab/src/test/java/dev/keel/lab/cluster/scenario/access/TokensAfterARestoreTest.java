@@ -57,7 +57,6 @@ class TokensAfterARestoreTest {
     assertThatOnlyNewTokensWork(takenBack);
   }
 
-  /** The other one has a copied directory, so it waits for the third and never passes. */
   @Test
   void aRevocationIsStillHeardFromABrokerThatIsStarting() {
     String leaked = secured.create("leaked", "admin:cluster");
@@ -70,7 +69,7 @@ class TokensAfterARestoreTest {
     cluster.runFor(ofSeconds(1));
     three.forEach(broker -> broker.machine().kill());
     SimBroker other = three.getLast();
-    other.machine().drive().restoreFiles(other.machine().drive().copy());
+    secured.keepStarting(other, () -> true);
 
     List.of(away, other).forEach(SimBroker::start);
     cluster.runFor(ofSeconds(5));

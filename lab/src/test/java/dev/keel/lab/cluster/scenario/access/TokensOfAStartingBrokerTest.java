@@ -52,10 +52,9 @@ class TokensOfAStartingBrokerTest {
         .allMatch(broker -> secured.answerOf(broker, token) == null);
   }
 
-  /** A copied directory waits for the third broker, but lets the first one pass. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aBrokerThatWasAwayHearsFromThePeerThatLetsItStart(boolean peerIsCopied) {
+  void aBrokerThatWasAwayHearsFromThePeerThatLetsItStart(boolean peerIsStarting) {
     SimBroker away = three.getFirst();
     away.machine().kill();
     cluster.runFor(ofSeconds(5));
@@ -63,8 +62,8 @@ class TokensOfAStartingBrokerTest {
     cluster.runFor(ofSeconds(1));
     three.forEach(broker -> broker.machine().kill());
     SimBroker peer = three.getLast();
-    if (peerIsCopied) {
-      peer.machine().drive().restoreFiles(peer.machine().drive().copy());
+    if (peerIsStarting) {
+      secured.keepStarting(peer, () -> !three.get(1).machine().isRunning());
     }
 
     away.start();
@@ -75,7 +74,7 @@ class TokensOfAStartingBrokerTest {
     assertThat(away.whyNotReady()).isEmpty();
     assertThat(secured.answerOf(away, token))
         .as("a revoked token")
-        .isEqualTo(peerIsCopied ? ErrorCode.UNAVAILABLE : ErrorCode.UNAUTHENTICATED);
+        .isEqualTo(peerIsStarting ? ErrorCode.UNAVAILABLE : ErrorCode.UNAUTHENTICATED);
 
     three.get(1).start();
     cluster.runFor(ofSeconds(5));
@@ -96,14 +95,17 @@ class TokensOfAStartingBrokerTest {
     restored.forEach(backup::putBack);
     restored.forEach(SimBroker::start);
     cluster.runFor(ofSeconds(5));
+    cluster.giveUp(missed);
     String fresh = secured.create("fresh", "admin:cluster");
 
     cluster.pause(restored.getLast(), ofSeconds(1)); // So its check takes a while.
     missed.start();
     cluster.runFor(ofSeconds(10));
 
-    assertThat(missed.whyStopped()).isPresent();
     assertThat(restored).allMatch(broker -> secured.answerOf(broker, fresh) == null);
+    cluster.runUntil(() -> missed.timesQuarantined() > 0);
+    cluster.runFor(ofSeconds(10));
+    assertThat(three).allMatch(broker -> secured.answerOf(broker, fresh) == null);
   }
 
   /** The missed broker has passed its check long ago, and it is the copy that has not. */
@@ -117,7 +119,7 @@ class TokensOfAStartingBrokerTest {
     SimBroker early = three.get(1);
     early.allowToStop();
     cluster.othersThan(missed).forEach(backup::putBack);
-    early.machine().drive().restoreFiles(early.machine().drive().copy());
+
     three.getFirst().start();
     cluster.runUntil(() -> three.getFirst().timesQuarantined() > 0);
     missed.machine().slowTasksBy(ofMillis(5)); // So gossip is saved before the verdict comes.

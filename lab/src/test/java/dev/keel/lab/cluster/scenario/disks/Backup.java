@@ -49,11 +49,6 @@ public final class Backup {
     machine.drive().restore(requireNonNull(copies.get(broker)));
   }
 
-  /** The same as copied files, which shows, and not as a snapshot of the volume. */
-  public void putFilesBack(SimBroker broker) {
-    broker.machine().drive().restoreFiles(requireNonNull(copies.get(broker)));
-  }
-
   /** Does as {@code keel restore} does. The broker must not be running. */
   public static ClusterId declare(SimBroker broker, String name) {
     return new DeclaredRestore(broker.machine().disk()).declare(name);

@@ -33,7 +33,7 @@ class CopiedDirectoryAmongManyTest {
     cluster.publish("arrivals", "a2");
 
     writer.machine().kill();
-    restored.machine().drive().restoreFiles(backup);
+    restored.machine().drive().restore(backup);
     restored.start();
     away.start();
     cluster.runFor(UNTIL_LOST);
@@ -56,7 +56,7 @@ class CopiedDirectoryAmongManyTest {
     gone.machine().kill();
     cluster.awaitStatus(status -> status.view().map().roster().size() == 5);
 
-    moved.machine().drive().restoreFiles(moved.machine().drive().copy());
+    moved.machine().drive().restore(moved.machine().drive().copy());
     moved.start();
 
     cluster.runUntil(() -> moved.whyNotReady().isEmpty());

@@ -2,7 +2,6 @@ package dev.keel.lab.cluster.scenario.disks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.broker.identity.DirectoryStamp;
 import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
@@ -47,7 +46,7 @@ class CopiedDirectoryTest {
     if (asVolume) {
       drive.restoreVolume(backup);
     } else {
-      drive.restoreFiles(backup);
+      drive.restore(backup);
     }
     cluster.world().heal();
     follower.start();
@@ -95,11 +94,13 @@ class CopiedDirectoryTest {
   }
 
   @Test
-  void anOperatorMayVouchForIt() {
+  void anOperatorMayGiveUpTheBrokerThatItWaitsFor() {
     writer.machine().kill();
     moveTheFollowersFiles();
-    follower.machine().disk().delete(DirectoryStamp.FILE);
     follower.start();
+    cluster.runFor(WHILE);
+    cluster.giveUp(writer);
+    cluster.acceptPossibleGaps();
 
     assertThatTheTwoServe();
   }
@@ -109,7 +110,7 @@ class CopiedDirectoryTest {
     cluster.runFor(WHILE);
     cluster.brokers().forEach(broker -> broker.machine().kill());
     for (SimBroker broker : cluster.othersThan(writer)) {
-      broker.machine().drive().restoreFiles(broker.machine().drive().copy());
+      broker.machine().drive().restore(broker.machine().drive().copy());
     }
     writer.machine().wipe();
     cluster.brokers().forEach(SimBroker::start);
@@ -119,7 +120,7 @@ class CopiedDirectoryTest {
 
   private void moveTheFollowersFiles() {
     follower.machine().kill();
-    drive.restoreFiles(drive.copy());
+    drive.restore(drive.copy());
   }
 
   private void assertThatTheTwoServe() {

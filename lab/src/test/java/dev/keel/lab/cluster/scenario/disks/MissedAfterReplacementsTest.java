@@ -72,17 +72,8 @@ class MissedAfterReplacementsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
-  void copiedFilesOfABrokerThatWasDownWhenTheyJoinedTakeNoMap(int count) {
+  void aDeclaredCopyOfABrokerThatWasDownWhenTheyJoinedTakesNoMap(int count) {
     List<SimBroker> missed = joinWhileTheFirstIsDown(count);
-
-    restore(declared(backup::putFilesBack), 6);
-
-    assertThatTheRestoredServeWithout(missed);
-  }
-
-  @Test
-  void aDeclaredSnapshotOfThatBrokerTakesNoMap() {
-    List<SimBroker> missed = joinWhileTheFirstIsDown(2);
 
     restore(declared(backup::putBack), 6);
 

@@ -18,7 +18,7 @@ class MovedWhileAwayTest {
     List<SimBroker> three = cluster.brokers();
     SimBroker moved = three.getFirst();
     moved.machine().kill();
-    moved.machine().drive().restoreFiles(moved.machine().drive().copy());
+    moved.machine().drive().restore(moved.machine().drive().copy());
     SimBroker later = cluster.addBroker();
     cluster.runFor(ofSeconds(6));
     three.get(1).machine().wipe();

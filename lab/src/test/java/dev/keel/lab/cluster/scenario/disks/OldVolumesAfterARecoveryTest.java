@@ -113,7 +113,9 @@ class OldVolumesAfterARecoveryTest {
     survivor.restart();
     for (int i = 0; i < two.size(); i++) {
       if (copiesAreCurrent) {
-        two.get(i).machine().drive().restoreFiles(oldVolumes.get(i));
+        two.get(i).machine().drive().restore(oldVolumes.get(i));
+        // Nothing else tells them from the old volumes themselves.
+        Backup.declare(two.get(i), "friday");
       } else {
         backup.putBack(two.get(i));
       }

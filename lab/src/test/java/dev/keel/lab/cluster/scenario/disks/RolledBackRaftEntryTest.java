@@ -35,7 +35,7 @@ class RolledBackRaftEntryTest {
     cluster.createTopic("arrivals");
     cluster.runFor(Duration.ofMillis(millisToLive));
     leader.machine().cutPower();
-    follower.machine().drive().restoreFiles(backup);
+    follower.machine().drive().restore(backup);
 
     // The old leader answers the startup check, but is too slow to be elected.
     long slowUntil = cluster.world().wallMillis() + WHILE.toMillis();

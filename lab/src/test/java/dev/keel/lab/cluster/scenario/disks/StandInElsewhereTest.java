@@ -34,7 +34,7 @@ class StandInElsewhereTest {
   @Test
   void aRestoreNeedsNoCopyOfOneBroker() {
     three.forEach(broker -> broker.machine().kill());
-    three.forEach(broker -> broker.machine().drive().restoreFiles(broker.machine().drive().copy()));
+    three.forEach(broker -> broker.machine().drive().restore(broker.machine().drive().copy()));
 
     three.subList(0, 2).forEach(SimBroker::start);
     startStandInFor(three.getLast());

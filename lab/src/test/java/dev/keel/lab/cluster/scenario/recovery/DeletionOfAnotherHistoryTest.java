@@ -9,15 +9,13 @@ import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.wire.DataRequest.DeleteCopy;
-import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One broker has what a late rollback leaves on its witness: a deletion with a higher term. */
+/** One broker has a deletion that an operator has given up, and no copy has a later term. */
 class DeletionOfAnotherHistoryTest {
   private final DoomedVnode vnode = new DoomedVnode(2);
   private final SimCluster cluster = vnode.cluster;
@@ -47,14 +45,5 @@ class DeletionOfAnotherHistoryTest {
             tail ->
                 SimCluster.valuesOf(cluster.await(cluster.admin().readOrphans(tail, tail.from()))))
         .containsExactly("a1", "a1", "a1");
-  }
-
-  @Test
-  @ExpectedToFail(bug = 326, with = "[topics]")
-  void norDoesItRemoveTheTopic() {
-    vnode.loseMajority();
-    vnode.recover();
-
-    assertThat(cluster.await(cluster.admin().listTopics())).as("topics").contains(TOPIC);
   }
 }

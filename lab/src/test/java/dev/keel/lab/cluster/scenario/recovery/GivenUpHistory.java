@@ -2,12 +2,12 @@ package dev.keel.lab.cluster.scenario.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.client.internal.admin.VnodeRecoveries;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.cluster.ClusterMap;
-import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.topic.OrphanedTail;
@@ -88,10 +88,9 @@ public final class GivenUpHistory {
 
   /** One readable tail of those that begin alike, in the order of their positions. */
   public List<OrphanedTail> tails() {
-    ClusterView view = cluster.await(cluster.admin().freshView());
     Set<Long> beginnings = new HashSet<>();
-    return cluster.awaitStatus(status -> !status.orphanedTails().isEmpty()).orphanedTails().stream()
-        .filter(tail -> view.isUp(tail.holder()))
+    return readableTailsIn(cluster.awaitStatus(status -> !readableTailsIn(status).isEmpty()))
+        .stream()
         .filter(tail -> beginnings.add(tail.beginning()))
         .sorted(Comparator.comparingLong(OrphanedTail::from))
         .toList();
@@ -126,6 +125,12 @@ public final class GivenUpHistory {
   public List<SimBroker> replicas() {
     ClusterMap map = cluster.await(cluster.admin().freshView()).map();
     return brokersOf(map.replicasOf(map.ring().ownerOf(TOPIC)));
+  }
+
+  private static List<OrphanedTail> readableTailsIn(ClusterStatus status) {
+    return status.orphanedTails().stream()
+        .filter(tail -> status.view().isUp(tail.holder()))
+        .toList();
   }
 
   private List<SimBroker> brokersOf(List<DiskId> disks) {

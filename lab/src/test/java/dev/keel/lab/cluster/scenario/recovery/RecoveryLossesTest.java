@@ -209,7 +209,7 @@ class RecoveryLossesTest {
     }
     vnode.rollUntil(TOPIC, lost::containsAll);
     vnode.publish(TOPIC, "a3");
-    vnode.rollUntil(TOPIC, on -> !lost.containsAll(on));
+    vnode.rollUntil(TOPIC, on -> lost.contains(on.getFirst()) && !lost.containsAll(on));
     vnode.publish(TOPIC, "a4");
     cluster.runFor(Duration.ofSeconds(15));
 

@@ -64,12 +64,15 @@ class TailsAtASecondRecoveryTest {
     cluster
         .await(cluster.admin().listOrphans(TOPIC))
         .forEach(tail -> cluster.await(cluster.admin().discardOrphans(tail)));
+    cluster.runFor(Duration.ofMinutes(1));
     List<SimBroker> second = replicas();
     vnode.lose(second.subList(0, 2));
     holders.getLast().start();
     cluster.runFor(Duration.ofSeconds(30));
     vnode.lose(second);
     holders.getLast().restart();
+    cluster.runFor(Duration.ofSeconds(30));
+    assertThat(cluster.await(vnode.recoveries().plan(vnode.id)).survivor()).isNull();
 
     vnode.recover();
 
