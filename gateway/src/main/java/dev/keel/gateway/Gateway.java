@@ -1,6 +1,7 @@
 package dev.keel.gateway;
 
 import dev.keel.client.internal.InternalClient;
+import dev.keel.common.ErrorCode;
 import dev.keel.gateway.api.HttpApi;
 import dev.keel.gateway.console.ConsoleFiles;
 import dev.keel.gateway.http.HttpLimits;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,7 @@ public final class Gateway implements AutoCloseable {
    * @param authenticator checks each caller, since the client has every right
    * @param inMinority whether the broker that this gateway belongs to is in a minority
    * @param whyNotReady that broker's answer to a readiness probe
+   * @param failures counts each request that fails
    * @param brokerRoutes served beside the API, for what only that broker knows
    * @throws UncheckedIOException if it cannot listen at that address
    */
@@ -52,6 +55,7 @@ public final class Gateway implements AutoCloseable {
       Authenticator authenticator,
       BooleanSupplier inMinority,
       Supplier<Optional<Failure>> whyNotReady,
+      Consumer<ErrorCode> failures,
       HttpRoute... brokerRoutes) {
     Gateway gateway = new Gateway();
     try {
@@ -59,7 +63,7 @@ public final class Gateway implements AutoCloseable {
           new ArrayList<>(
               HttpApi.routes(client, inMinority, whyNotReady, gateway.thread, brokerRoutes));
       routes.addAll(ConsoleFiles.routes());
-      new HttpServer(routes, HttpLimits.DEFAULT, authenticator)
+      new HttpServer(routes, HttpLimits.DEFAULT, authenticator, failures)
           .listen(gateway.acceptor, gateway.thread, listen, tls == null ? null : tls.forGateway());
       return gateway;
     } catch (UncheckedIOException e) {

@@ -26,7 +26,13 @@ class GatewayTest {
   private volatile Optional<Failure> whyNotReady = Optional.empty();
   private final Gateway gateway =
       Gateway.start(
-          address, null, client, Authenticator.disabled(), inMinority::get, () -> whyNotReady);
+          address,
+          null,
+          client,
+          Authenticator.disabled(),
+          inMinority::get,
+          () -> whyNotReady,
+          code -> {});
 
   @AfterEach
   void stop() {
@@ -164,7 +170,8 @@ class GatewayTest {
                     client,
                     Authenticator.disabled(),
                     inMinority::get,
-                    () -> whyNotReady))
+                    () -> whyNotReady,
+                    code -> {}))
         .isInstanceOf(UncheckedIOException.class)
         .hasMessageStartingWith("Cannot serve HTTP at " + address + ": ");
 
@@ -172,7 +179,13 @@ class GatewayTest {
       lingering.ask("GET /health/live", "");
       gateway.close();
       Gateway.start(
-              address, null, client, Authenticator.disabled(), inMinority::get, () -> whyNotReady)
+              address,
+              null,
+              client,
+              Authenticator.disabled(),
+              inMinority::get,
+              () -> whyNotReady,
+              code -> {})
           .close();
     }
   }

@@ -249,6 +249,7 @@ public final class BrokerCommand implements Runnable {
         authenticator,
         () -> broker.node().inMinority(),
         () -> broker.node().whyNotReady(),
+        metrics.gatewayFailures("http"),
         metrics.route(data, done -> broker.node().sampleMetrics(done)));
     if (grpc != null) {
       GrpcGateway.start(
@@ -257,7 +258,8 @@ public final class BrokerCommand implements Runnable {
           client,
           authenticator,
           () -> broker.node().seemsCutOff(),
-          () -> broker.node().whyNotReady().isEmpty() && !broker.node().seemsCutOff());
+          () -> broker.node().whyNotReady().isEmpty() && !broker.node().seemsCutOff(),
+          metrics.gatewayFailures("grpc"));
     }
     LOG.info(
         "Broker {} {} {}, with HTTP at {}. It runs Keel {}.",

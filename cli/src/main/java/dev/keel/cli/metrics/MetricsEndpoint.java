@@ -4,11 +4,13 @@ import dev.keel.broker.monitoring.BrokerMetrics;
 import dev.keel.broker.monitoring.MetricFactory;
 import dev.keel.common.Bytes;
 import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.gateway.http.HttpRoute;
 import dev.keel.gateway.http.PendingResponse;
 import dev.keel.gateway.http.RawBody;
 import dev.keel.gateway.http.RouteAccess;
 import dev.keel.protocol.access.Right;
+import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
@@ -39,6 +41,18 @@ public final class MetricsEndpoint {
   private final Executor thread =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("keel-metrics").daemon().factory());
+
+  private final Counter gatewayFailures =
+      new MetricFactory(registry)
+          .counter(
+              "gateway_failures_total",
+              "HTTP requests and gRPC calls that were refused or failed, by error code.",
+              "protocol",
+              "code");
+
+  public Consumer<ErrorCode> gatewayFailures(String protocol) {
+    return code -> gatewayFailures.labelValues(protocol, code.name()).inc();
+  }
 
   public BrokerMetrics broker() {
     return broker;

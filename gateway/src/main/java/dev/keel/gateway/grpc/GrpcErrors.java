@@ -8,6 +8,7 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,26 @@ final class GrpcErrors {
   /** A message may quote the caller's input, and clients drop trailers of over 8 KiB. */
   private static final int MAX_MESSAGE_CHARS = 500;
 
+  static final Failure MESSAGE_TOO_LARGE =
+      Failure.refused(
+          ErrorCode.TOO_LARGE,
+          "Uncompressed, a request may hold at most 9 MiB for Produce, and 1 MiB for any other call.");
+  static final Failure MALFORMED =
+      Failure.refused(
+          ErrorCode.BAD_REQUEST, "The request is not the message that keel.proto describes.");
+  static final Failure NO_REQUEST =
+      Failure.refused(ErrorCode.BAD_REQUEST, "The call has no request.");
+  private static final Failure BUG =
+      Failure.unknown(ErrorCode.UNAVAILABLE, "The broker met a bug, which its log describes.");
+
+  /** For these cases, known by their messages, gRPC's doc/statuscodes.md prescribes the status. */
+  private static final Map<String, Status> PRESCRIBED =
+      Map.of(
+          MESSAGE_TOO_LARGE.message(), Status.RESOURCE_EXHAUSTED,
+          MALFORMED.message(), Status.INTERNAL,
+          NO_REQUEST.message(), Status.UNIMPLEMENTED,
+          BUG.message(), Status.UNKNOWN);
+
   private GrpcErrors() {}
 
   static Failure failureOf(Throwable thrown) {
@@ -32,8 +53,7 @@ final class GrpcErrors {
       case KeelException known -> RemoteFailures.of(Failure.of(known));
       default -> {
         LOG.error("A gRPC call met a bug.", thrown);
-        yield Failure.unknown(
-            ErrorCode.UNAVAILABLE, "The broker met a bug, which its log describes.");
+        yield BUG;
       }
     };
   }
@@ -44,7 +64,9 @@ final class GrpcErrors {
     trailers.put(OUTCOME, failure.outcome().name().toLowerCase(Locale.ROOT));
     String message = failure.message();
     String shortened = message.substring(0, Math.min(message.length(), MAX_MESSAGE_CHARS));
-    call.close(statusOf(failure.code()).withDescription(shortened), trailers);
+    Status status = PRESCRIBED.getOrDefault(message, statusOf(failure.code()));
+    // The cause is not sent. RefusalTracer reads it.
+    call.close(status.withDescription(shortened).withCause(failure.toException()), trailers);
   }
 
   static KeelException badRequest(String message) {

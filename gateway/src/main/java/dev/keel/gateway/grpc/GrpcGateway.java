@@ -1,7 +1,9 @@
 package dev.keel.gateway.grpc;
 
 import dev.keel.client.internal.InternalClient;
+import dev.keel.common.ErrorCode;
 import dev.keel.gateway.http.MemoryBudget;
+import dev.keel.gateway.http.RefusalLog;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.runtime.HeapShare;
@@ -22,6 +24,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import keel.v1.AdminGrpc;
@@ -57,6 +60,7 @@ public final class GrpcGateway {
    * @param authenticator checks each caller, since the client has every right
    * @param inMinority whether the broker that this gateway belongs to is in a minority
    * @param ready whether that broker is ready for clients
+   * @param failures counts each call that fails
    * @throws UncheckedIOException if it cannot listen at that address
    */
   @SuppressWarnings("deprecation") // Many tools still speak only the first version of reflection.
@@ -66,7 +70,8 @@ public final class GrpcGateway {
       InternalClient client,
       Authenticator authenticator,
       BooleanSupplier inMinority,
-      BooleanSupplier ready) {
+      BooleanSupplier ready,
+      Consumer<ErrorCode> failures) {
     GRPC_LOG.setLevel(Level.SEVERE);
     EventLoopGroup thread =
         new MultiThreadIoEventLoopGroup(
@@ -93,6 +98,7 @@ public final class GrpcGateway {
           .permitKeepAliveWithoutCalls(true)
           .maxConnectionIdle(5, TimeUnit.MINUTES)
           .addStreamTracerFactory(TransferLimits.factory(thread, arriving))
+          .addStreamTracerFactory(new RefusalTracer(new RefusalLog("gRPC", failures)))
           .addService(KeelService.of(client, resources))
           .addService(new AdminService(client.clusterAdmin()).bind(resources))
           .addService(open.limit(health.getHealthService()))

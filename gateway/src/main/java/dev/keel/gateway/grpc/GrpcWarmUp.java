@@ -8,6 +8,7 @@ import io.grpc.health.v1.HealthGrpc;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.HealthStatusManager;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.local.LocalAddress;
@@ -47,6 +48,8 @@ public final class GrpcWarmUp {
     Server server =
         NettyServerBuilder.forAddress(address)
             .channelType(LocalServerChannel.class)
+            // gRPC sets this option by default, and Netty warns that a local channel lacks it.
+            .withChildOption(ChannelOption.SO_KEEPALIVE, null)
             .bossEventLoopGroup(thread)
             .workerEventLoopGroup(thread)
             .directExecutor()
@@ -56,6 +59,7 @@ public final class GrpcWarmUp {
     ManagedChannel channel =
         NettyChannelBuilder.forAddress(address)
             .channelType(LocalChannel.class, LocalAddress.class)
+            .withOption(ChannelOption.SO_KEEPALIVE, null)
             .eventLoopGroup(thread)
             .directExecutor()
             .overrideAuthority("localhost")

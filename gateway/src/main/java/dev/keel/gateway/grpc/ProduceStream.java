@@ -54,7 +54,7 @@ final class ProduceStream extends ServedCall<ProduceResponse> {
   private boolean skippedResponse;
 
   ProduceStream(
-      ServerCall<byte[], ProduceResponse> call,
+      ServerCall<RawRequest, ProduceResponse> call,
       Principal caller,
       CallResources resources,
       InternalClient client,
@@ -76,10 +76,11 @@ final class ProduceStream extends ServedCall<ProduceResponse> {
   }
 
   @Override
-  void receive(byte[] bytes) {
+  void receive(RawRequest raw) {
     try {
       if (failure == null) {
         resources.requireMajority();
+        byte[] bytes = raw.bytes();
         ProduceRequest message = RequestParser.parseProduce(bytes);
         caller.require(Permission.topic(Right.PRODUCE, message.getTopic()));
         caller.produceQuota().charge(bytes.length, System.nanoTime());

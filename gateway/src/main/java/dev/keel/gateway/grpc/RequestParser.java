@@ -7,33 +7,11 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
-import io.grpc.MethodDescriptor;
-import io.grpc.Status;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import keel.v1.ProduceRequest;
 
 /** Parses requests in bounded memory. A parsed message can be fifty times the size of its bytes. */
 final class RequestParser {
-  /** Hands a request over unparsed, so that a malformed one gets Keel's refusal. */
-  static final MethodDescriptor.Marshaller<byte[]> UNPARSED =
-      new MethodDescriptor.Marshaller<>() {
-        @Override
-        public InputStream stream(byte[] message) {
-          return new ByteArrayInputStream(message);
-        }
-
-        @Override
-        public byte[] parse(InputStream message) {
-          try {
-            return message.readAllBytes();
-          } catch (IOException e) {
-            throw Status.INVALID_ARGUMENT.withCause(e).asRuntimeException();
-          }
-        }
-      };
-
   private static final int MAX_OTHER_REQUEST_BYTES = 1 << 20;
   private static final int MAX_RECORDS_AND_HEADERS = 100_000;
 
@@ -41,12 +19,12 @@ final class RequestParser {
 
   static <Q extends Message> Q parse(byte[] bytes, Parser<Q> parser) {
     if (bytes.length > MAX_OTHER_REQUEST_BYTES) {
-      throw KeelException.refused(ErrorCode.TOO_LARGE, "This request may hold at most 1 MiB.");
+      throw GrpcErrors.MESSAGE_TOO_LARGE.toException();
     }
     try {
       return DiscardUnknownFieldsParser.wrap(parser).parseFrom(bytes);
     } catch (IOException e) {
-      throw malformed();
+      throw GrpcErrors.MALFORMED.toException();
     }
   }
 
@@ -59,7 +37,7 @@ final class RequestParser {
       }
       return DiscardUnknownFieldsParser.wrap(ProduceRequest.parser()).parseFrom(bytes);
     } catch (IOException e) {
-      throw malformed();
+      throw GrpcErrors.MALFORMED.toException();
     }
   }
 
@@ -87,9 +65,5 @@ final class RequestParser {
   private static boolean isMessage(int tag, int field) {
     return WireFormat.getTagFieldNumber(tag) == field
         && WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED;
-  }
-
-  private static KeelException malformed() {
-    return GrpcErrors.badRequest("The request is not the message that keel.proto describes.");
   }
 }

@@ -2,7 +2,6 @@ package dev.keel.gateway.grpc;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
-import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.common.Outcome;
 import dev.keel.gateway.http.MemoryBudget;
@@ -38,7 +37,7 @@ final class SequentialCall<Q extends Message, R extends Message> extends ServedC
   private boolean charged;
 
   SequentialCall(
-      ServerCall<byte[], R> call,
+      ServerCall<RawRequest, R> call,
       Principal caller,
       CallResources resources,
       Parser<Q> parser,
@@ -56,8 +55,9 @@ final class SequentialCall<Q extends Message, R extends Message> extends ServedC
   }
 
   @Override
-  void receive(byte[] bytes) {
+  void receive(RawRequest raw) {
     try {
+      byte[] bytes = raw.bytes();
       Q parsed = RequestParser.parse(bytes, parser);
       access.authorize(caller, method, parsed);
       longestRequestBytes = Math.max(longestRequestBytes, bytes.length);
@@ -85,7 +85,7 @@ final class SequentialCall<Q extends Message, R extends Message> extends ServedC
     } else if (!hasNoMoreRequests()) {
       requestNext();
     } else if (type.clientSendsOneMessage()) {
-      fail(Failure.refused(ErrorCode.BAD_REQUEST, "The call has no request."));
+      fail(GrpcErrors.NO_REQUEST);
     } else {
       succeed();
     }

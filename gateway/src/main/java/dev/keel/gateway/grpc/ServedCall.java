@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * What every call has: its caller, its permit, the memory of its unread responses, and one ending.
  */
-abstract class ServedCall<R extends Message> extends ServerCall.Listener<byte[]> {
+abstract class ServedCall<R extends Message> extends ServerCall.Listener<RawRequest> {
   private static final long THROTTLE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   final CallResources resources;
   final Principal caller;
-  private final ServerCall<byte[], R> call;
+  private final ServerCall<RawRequest, R> call;
   private final Runnable stopWatchingToken;
   private final TransferLimits transferLimits = TransferLimits.ofCurrentCall();
   private final MemoryBudget.Share unread;
@@ -32,7 +32,7 @@ abstract class ServedCall<R extends Message> extends ServerCall.Listener<byte[]>
   private boolean requesting;
   private boolean halfClosed;
 
-  ServedCall(ServerCall<byte[], R> call, Principal caller, CallResources resources) {
+  ServedCall(ServerCall<RawRequest, R> call, Principal caller, CallResources resources) {
     this.caller = caller;
     this.call = call;
     this.resources = resources;
@@ -46,13 +46,13 @@ abstract class ServedCall<R extends Message> extends ServerCall.Listener<byte[]>
    */
   abstract void proceed();
 
-  abstract void receive(byte[] request);
+  abstract void receive(RawRequest request);
 
   /** The call is over, however it ended. */
   abstract void ended();
 
   @Override
-  public final void onMessage(byte[] request) {
+  public final void onMessage(RawRequest request) {
     requesting = false;
     if (open) {
       receive(request);

@@ -27,7 +27,7 @@ final class ServiceBinder {
 
   private final ServiceDescriptor.Builder descriptor;
   private final CallResources resources;
-  private final List<ServerMethodDefinition<byte[], ?>> methods = new ArrayList<>();
+  private final List<ServerMethodDefinition<RawRequest, ?>> methods = new ArrayList<>();
 
   ServiceBinder(ServiceDescriptor generated, CallResources resources) {
     this.descriptor =
@@ -78,10 +78,10 @@ final class ServiceBinder {
   /** The call that {@code start} makes must authorize each of its requests. */
   <R extends Message> ServiceBinder streaming(
       MethodDescriptor<?, R> method,
-      BiFunction<ServerCall<byte[], R>, Principal, ServedCall<R>> start) {
-    MethodDescriptor<byte[], R> unparsed =
-        method.toBuilder(RequestParser.UNPARSED, method.getResponseMarshaller()).build();
-    ServerCallHandler<byte[], R> handler =
+      BiFunction<ServerCall<RawRequest, R>, Principal, ServedCall<R>> start) {
+    MethodDescriptor<RawRequest, R> unparsed =
+        method.toBuilder(RawRequest.MARSHALLER, method.getResponseMarshaller()).build();
+    ServerCallHandler<RawRequest, R> handler =
         (call, headers) -> {
           Principal caller;
           try {
@@ -113,7 +113,7 @@ final class ServiceBinder {
         BearerTokens.originOf("gRPC", call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
   }
 
-  private static ServerCall.Listener<byte[]> refuse(ServerCall<?, ?> call, Failure failure) {
+  private static ServerCall.Listener<RawRequest> refuse(ServerCall<?, ?> call, Failure failure) {
     GrpcErrors.close(call, failure);
     return new ServerCall.Listener<>() {};
   }

@@ -11,8 +11,10 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -37,6 +39,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
   private final HttpLimits limits;
   private final MemoryBudget.Share answerShare;
   private final Semaphore requestPermits;
+  private final RefusalLog refusals;
   private final Deque<IncomingRequest> waiting = new ArrayDeque<>();
   private @Nullable Future<?> timer;
   private @Nullable Exchange current;
@@ -44,14 +47,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
   private boolean closing;
 
   private record Exchange(
-      PendingResponse pendingResponse, MemoryBudget.Share share, boolean keepAlive) {}
+      PendingResponse pendingResponse, MemoryBudget.Share share, HttpRequest head) {}
 
   HttpConnection(
       SocketChannel channel,
       HttpRouter router,
       HttpLimits limits,
       MemoryBudget memoryBudget,
-      Semaphore requestPermits) {
+      Semaphore requestPermits,
+      RefusalLog refusals) {
+    this.refusals = refusals;
     this.requestPermits = requestPermits;
     this.channel = channel;
     this.router = router;
@@ -92,7 +97,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
         case IncomingRequest.Head head -> awaitBody(head);
         case IncomingRequest.Whole request -> serve(request);
         case IncomingRequest.Refused refused ->
-            send(HttpResponses.of(HttpProblem.of(refused.failure())), false);
+            send(report(refused.head(), refused.problem()), false);
       }
     }
     channel.config().setAutoRead(waiting.isEmpty());
@@ -106,17 +111,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
   }
 
   private void serve(IncomingRequest.Whole request) {
-    boolean keepAlive = HttpUtil.isKeepAlive(request.head());
     PendingResponse pendingResponse;
     try {
       pendingResponse = start(request);
     } catch (RuntimeException refusal) {
       request.share().release();
-      send(HttpResponses.of(HttpProblem.of(refusal)), keepAlive);
+      send(report(request.head(), HttpProblem.of(refusal)), HttpUtil.isKeepAlive(request.head()));
       return;
     }
     busy = true;
-    Exchange exchange = new Exchange(pendingResponse, request.share(), keepAlive);
+    Exchange exchange = new Exchange(pendingResponse, request.share(), request.head());
     current = exchange;
     startTimer(
         pendingResponse.maxWait().plus(limits.grace()),
@@ -149,14 +153,24 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
     FullHttpResponse response =
         thrown == null
             ? HttpResponses.ok(requireNonNull(body))
-            : HttpResponses.of(pendingResponse.failedWith(thrown));
+            : report(exchange.head(), pendingResponse.failedWith(thrown));
     endExchange();
     // Only a read can still be refused, and only a read's answer can be very large.
     boolean fits =
         pendingResponse.changesState() || answerShare.resize(response.content().readableBytes());
     send(
-        fits ? response : HttpResponses.of(HttpProblem.of(MemoryBudget.EXHAUSTED)),
-        exchange.keepAlive());
+        fits ? response : report(exchange.head(), HttpProblem.of(MemoryBudget.EXHAUSTED)),
+        HttpUtil.isKeepAlive(exchange.head()));
+  }
+
+  /** Counts and logs a problem, and gives its response. */
+  private FullHttpResponse report(@Nullable HttpRequest head, HttpProblem problem) {
+    String request =
+        head == null
+            ? "a request"
+            : head.method() + " " + new QueryStringDecoder(head.uri()).rawPath();
+    refusals.refused(request, channel.remoteAddress(), problem.failure());
+    return HttpResponses.of(problem);
   }
 
   private void endExchange() {

@@ -27,6 +27,11 @@ record HttpProblem(HttpResponseStatus status, Failure failure, @Nullable String 
     return new HttpProblem(statusOf(failure.code()), RemoteFailures.of(failure), null);
   }
 
+  /** For a case to which HTTP gives a more exact status than that of its code. */
+  static HttpProblem refusal(HttpResponseStatus status, ErrorCode code, String detail) {
+    return new HttpProblem(status, Failure.refused(code, detail), null);
+  }
+
   static HttpProblem of(Throwable thrown) {
     return switch (thrown) {
       case CompletionException wrapper when wrapper.getCause() != null -> of(wrapper.getCause());
@@ -65,7 +70,7 @@ record HttpProblem(HttpResponseStatus status, Failure failure, @Nullable String 
       case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
       case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
       case CURSOR_EXPIRED, POSSIBLE_GAP -> HttpResponseStatus.GONE;
-      case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
+      case TOO_LARGE -> new HttpResponseStatus(413, "Content Too Large");
       case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
       case UNAVAILABLE,
           NOT_INITIALIZED,

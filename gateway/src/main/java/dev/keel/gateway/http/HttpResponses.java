@@ -5,11 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.keel.common.Bytes;
 import dev.keel.gateway.json.Json;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import java.time.Instant;
+import java.util.Date;
 
 /** Builds HTTP responses from results and problems. */
 final class HttpResponses {
@@ -41,6 +45,9 @@ final class HttpResponses {
     if (problem.allow() != null) {
       response.headers().set(HttpHeaderNames.ALLOW, problem.allow());
     }
+    if (problem.status().equals(HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE)) {
+      response.headers().set(HttpHeaderNames.ACCEPT_ENCODING, HttpHeaderValues.IDENTITY);
+    }
     if (problem.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer realm=\"keel\"");
     }
@@ -71,6 +78,7 @@ final class HttpResponses {
     response
         .headers()
         .set(HttpHeaderNames.CONTENT_TYPE, body.contentType())
+        .set(HttpHeaderNames.DATE, DateFormatter.format(Date.from(Instant.now())))
         .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
         .setInt(HttpHeaderNames.CONTENT_LENGTH, body.content().length());
     return response;

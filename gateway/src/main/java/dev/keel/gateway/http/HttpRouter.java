@@ -19,7 +19,9 @@ import java.util.function.Supplier;
 record HttpRouter(List<HttpRoute> all, HttpAuthorizer authorizer) {
   /** Throws if the request is refused before it has begun. */
   PendingResponse start(HttpRequest head, Bytes body) {
-    if (head.uri().equals("/")
+    String method = head.method().equals(HttpMethod.HEAD) ? "GET" : head.method().name();
+    if (method.equals("GET")
+        && head.uri().equals("/")
         && head.headers()
             .get(HttpHeaderNames.ACCEPT, "")
             .startsWith("text/html,application/xhtml")) {
@@ -34,7 +36,6 @@ record HttpRouter(List<HttpRoute> all, HttpAuthorizer authorizer) {
                 Arrays.stream(target.rawPath().split("/", -1))
                     .map(QueryStringDecoder::decodeComponent)
                     .toList());
-    String method = head.method().equals(HttpMethod.HEAD) ? "GET" : head.method().name();
     List<String> allowed = new ArrayList<>();
     for (HttpRoute route : all) {
       Optional<Map<String, String>> names = route.match(parts);
@@ -43,6 +44,9 @@ record HttpRouter(List<HttpRoute> all, HttpAuthorizer authorizer) {
             route, head, new RoutedRequest(names.get(), decoded(target::parameters), body, null));
       }
       names.ifPresent(found -> allowed.add(route.method()));
+    }
+    if (allowed.contains("GET")) {
+      allowed.add("HEAD");
     }
     throw new NoSuchRoute(allowed);
   }

@@ -1,5 +1,6 @@
 package dev.keel.gateway.http;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.runtime.HeapShare;
 import dev.keel.runtime.access.Authenticator;
@@ -25,6 +26,7 @@ import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts connections, up to the limit, and gives each an {@link HttpConnection}. */
@@ -45,6 +47,7 @@ public final class HttpServer {
   private final List<HttpRoute> routes;
   private final Authenticator authenticator;
   private final HttpLimits limits;
+  private final RefusalLog refusals;
   private final MemoryBudget memoryBudget;
 
   /**
@@ -56,7 +59,12 @@ public final class HttpServer {
   private final ReadThrottle throttle = new ReadThrottle();
   private final MemoryBudget headBudget = new MemoryBudget(HeapShare.of(MAX_LARGE_HEADS_BYTES));
 
-  public HttpServer(List<HttpRoute> routes, HttpLimits limits, Authenticator authenticator) {
+  public HttpServer(
+      List<HttpRoute> routes,
+      HttpLimits limits,
+      Authenticator authenticator,
+      Consumer<ErrorCode> failures) {
+    this.refusals = new RefusalLog("HTTP", failures);
     this.routes = routes;
     this.authenticator = authenticator;
     this.limits = limits;
@@ -125,7 +133,7 @@ public final class HttpServer {
             new HttpServerCodec(decoding, MAX_PIPELINED),
             heads.afterDecoder(),
             new RequestAssembler(limits.bodyBytes(), memoryBudget, authorizer),
-            new HttpConnection(channel, router, limits, memoryBudget, requestPermits));
+            new HttpConnection(channel, router, limits, memoryBudget, requestPermits, refusals));
   }
 
   private static UncheckedIOException cannotListen(Address address, Throwable cause) {

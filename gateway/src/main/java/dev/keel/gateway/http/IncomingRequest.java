@@ -1,8 +1,8 @@
 package dev.keel.gateway.http;
 
 import dev.keel.common.Bytes;
-import dev.keel.protocol.result.Failure;
 import io.netty.handler.codec.http.HttpRequest;
+import org.jspecify.annotations.Nullable;
 
 /** What a connection has received, and must respond to in order. */
 sealed interface IncomingRequest {
@@ -13,5 +13,5 @@ sealed interface IncomingRequest {
   record Whole(HttpRequest head, Bytes body, MemoryBudget.Share share) implements IncomingRequest {}
 
   /** A request that is malformed, over a limit or not allowed. All later input is discarded. */
-  record Refused(Failure failure) implements IncomingRequest {}
+  record Refused(@Nullable HttpRequest head, HttpProblem problem) implements IncomingRequest {}
 }

@@ -14,9 +14,12 @@ import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpLineException;
 import java.io.ByteArrayOutputStream;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +27,16 @@ import org.jspecify.annotations.Nullable;
  * limits.
  */
 final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
-  private static final Failure MALFORMED =
-      Failure.refused(ErrorCode.BAD_REQUEST, "The request is not valid HTTP/1.1.");
-  private static final Failure HEAD_TOO_LARGE =
-      Failure.refused(
+  private static final HttpProblem MALFORMED =
+      HttpProblem.of(Failure.refused(ErrorCode.BAD_REQUEST, "The request is not valid HTTP/1.1."));
+  private static final HttpProblem URL_TOO_LONG =
+      HttpProblem.refusal(
+          new HttpResponseStatus(414, "URI Too Long"), ErrorCode.TOO_LARGE, "The URL is too long.");
+  private static final HttpProblem HEADERS_TOO_LARGE =
+      HttpProblem.refusal(
+          HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
           ErrorCode.TOO_LARGE,
-          "The URL or the headers are too long, or there are over 100 headers.");
+          "The headers are too long, or there are over 100 of them.");
 
   private record Partial(HttpRequest head, ByteArrayOutputStream body, MemoryBudget.Share share) {}
 
@@ -52,8 +59,15 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     if (piece.decoderResult().isFailure()) {
-      boolean tooLong = piece.decoderResult().cause() instanceof TooLongFrameException;
-      refuse(context, tooLong ? HEAD_TOO_LARGE : MALFORMED);
+      refuse(
+          context,
+          null,
+          switch (piece.decoderResult().cause()) {
+            case TooLongHttpLineException e ->
+                piece instanceof HttpRequest ? URL_TOO_LONG : MALFORMED;
+            case TooLongFrameException e -> HEADERS_TOO_LARGE;
+            default -> MALFORMED;
+          });
     } else if (piece instanceof HttpRequest head) {
       begin(context, head);
     } else if (piece instanceof HttpContent content) {
@@ -68,12 +82,18 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void begin(ChannelHandlerContext context, HttpRequest head) {
+    Optional<HttpProblem> broken = HeadRules.problemOf(head);
+    if (broken.isPresent()) {
+      refuse(context, head, broken.get());
+      return;
+    }
+    HeadRules.toOriginForm(head);
     Failure refusal =
         HttpUtil.getContentLength(head, 0L) > maxBodyBytes
             ? bodyTooLarge()
             : authorizer.refusalOf(head);
     if (refusal != null) {
-      refuse(context, refusal);
+      refuse(context, head, HttpProblem.of(refusal));
       return;
     }
     if (!hasPlace(context.channel(), head)) {
@@ -98,9 +118,9 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
   private void add(ChannelHandlerContext context, Partial request, HttpContent piece) {
     long size = (long) request.body().size() + piece.content().readableBytes();
     if (size > maxBodyBytes) {
-      refuse(context, bodyTooLarge());
+      refuse(context, request.head(), HttpProblem.of(bodyTooLarge()));
     } else if (!request.share().resize(size)) {
-      refuse(context, MemoryBudget.EXHAUSTED);
+      refuse(context, request.head(), HttpProblem.of(MemoryBudget.EXHAUSTED));
     } else {
       request.body().writeBytes(ByteBufUtil.getBytes(piece.content()));
       if (piece instanceof LastHttpContent) {
@@ -111,9 +131,9 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  private void refuse(ChannelHandlerContext context, Failure why) {
+  private void refuse(ChannelHandlerContext context, @Nullable HttpRequest head, HttpProblem why) {
     discardInput();
-    context.fireChannelRead(new IncomingRequest.Refused(why));
+    context.fireChannelRead(new IncomingRequest.Refused(head, why));
   }
 
   private void discardInput() {

@@ -160,7 +160,8 @@ class HttpAuthorizerTest {
   }
 
   private static String head(String call, String headers) {
-    return call + " HTTP/1.1\r\n" + headers.replace("; ", "\r\n") + "\r\n\r\n";
+    String host = headers.contains("Host:") ? "" : "Host: localhost\r\n";
+    return call + " HTTP/1.1\r\n" + host + headers.replace("; ", "\r\n") + "\r\n\r\n";
   }
 
   private RawHttpClient serve(Authenticator authenticator) throws IOException {
@@ -192,7 +193,7 @@ class HttpAuthorizerTest {
                       Duration.ofHours(1),
                       () -> pollCleanedUp.complete(Done.DONE));
                 }));
-    new HttpServer(routes, limits, authenticator).listen(thread, thread, address, null);
+    new HttpServer(routes, limits, authenticator, code -> {}).listen(thread, thread, address, null);
     return new RawHttpClient(address);
   }
 }

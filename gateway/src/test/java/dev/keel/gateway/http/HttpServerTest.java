@@ -17,11 +17,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
@@ -39,6 +41,8 @@ class HttpServerTest {
   private final CompletableFuture<String> slowAnswer = new CompletableFuture<>();
   private final CompletableFuture<Done> slowBegun = new CompletableFuture<>();
   private final CompletableFuture<Done> slowCleanedUp = new CompletableFuture<>();
+
+  private final List<ErrorCode> failures = new CopyOnWriteArrayList<>();
 
   @AfterEach
   void stop() {
@@ -69,23 +73,69 @@ class HttpServerTest {
 
   @Test
   void aRequestMayHaveAHundredHeadersOrTrailers() throws IOException {
-    String line = "GET /large HTTP/1.1\r\n";
+    String line = "GET /large HTTP/1.1\r\nHost: localhost\r\n";
     RawHttpClient caller = serve(PATIENT);
     for (int i = 0; i < 2; i++) {
-      assertThat(caller.send(line + "a:\r\n".repeat(100) + "\r\n").answer().status())
-          .isEqualTo(200);
+      assertThat(caller.send(line + "a:\r\n".repeat(99) + "\r\n").answer().status()).isEqualTo(200);
     }
 
-    caller.send(line + "a:\r\n".repeat(101) + "\r\n");
+    caller.send(line + "a:\r\n".repeat(100) + "\r\n");
     RawHttpClient trailing =
         new RawHttpClient(address)
             .send(
-                "POST /echo/a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n"
+                "POST /echo/a HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n"
                     + "a:\r\n".repeat(101)
                     + "\r\n");
 
-    assertThat(caller.answer().problem()).isEqualTo("413 TOO_LARGE refused");
-    assertThat(trailing.answer().problem()).isEqualTo("413 TOO_LARGE refused");
+    assertThat(caller.answer().problem()).isEqualTo("431 TOO_LARGE refused");
+    assertThat(trailing.answer().problem()).isEqualTo("431 TOO_LARGE refused");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          200 | GET /large HTTP/1.0
+          400 | GET /large HTTP/1.1
+          400 | GET /large HTTP/1.1; Host: localhost; Host: localhost
+          400 | GET /large HTTP/1.1; Host: local host
+          200 | GET http://localhost:1/large HTTP/1.1; Host: other.example
+          403 | GET http://other.example/large HTTP/1.1; Host: localhost
+          505 | PRI * HTTP/2.0
+          501 | FETCH /large HTTP/1.1; Host: localhost
+          404 | POST / HTTP/1.1; Host: localhost; Accept: text/html,application/xhtml+xml
+          400 | POST /echo/a HTTP/1.1; Host: localhost; Transfer-Encoding: gzip
+          400 | POST /echo/a HTTP/1.1; Host: localhost; Transfer-Encoding: chunked, gzip
+          501 | POST /echo/a HTTP/1.1; Host: localhost; Transfer-Encoding: gzip, chunked
+          400 | POST /echo/a HTTP/1.1; Host: localhost; Transfer-Encoding: chunked; Content-Length: 0
+          400 | POST /echo/a HTTP/1.0; Transfer-Encoding: chunked
+          415 | POST /echo/a HTTP/1.1; Host: localhost; Content-Encoding: gzip
+          200 | POST /echo/a HTTP/1.1; Host: localhost; Content-Encoding: UTF-8
+          400 | POST /echo/a HTTP/1.1; Host: localhost; Content-Range: bytes 0-1/9
+          412 | POST /echo/a HTTP/1.1; Host: localhost; If-Match: "a"
+          501 | POST /echo/a HTTP/1.1; Host: localhost; If-None-Match: *
+          200 | GET /large HTTP/1.1; Host: localhost; If-None-Match: "a"
+          """)
+  void aHeadGetsTheStatusThatTheRfcsAskForAndARefusalIsCounted(int status, String head)
+      throws IOException {
+    RawHttpClient.Answer answer =
+        serve(PATIENT).send(head.replace("; ", "\r\n") + "\r\n\r\n").answer();
+
+    assertThat(answer.status()).isEqualTo(status);
+    assertThat(answer.headers().get("date")).matches("\\w{3}, \\d\\d \\w{3} \\d{4} [\\d:]{8} GMT");
+    assertThat(failures).hasSize(status == 200 ? 0 : 1);
+  }
+
+  @Test
+  void aUrlThatIsTooLongHasItsOwnStatus() throws IOException {
+    assertThat(serve(PATIENT).ask("GET /" + LARGE + LARGE, "").problem())
+        .isEqualTo("414 TOO_LARGE refused");
+  }
+
+  @Test
+  void headIsAllowedWhereGetIs() throws IOException {
+    assertThat(serve(PATIENT).ask("PUT /large", "").headers()).containsEntry("allow", "GET, HEAD");
   }
 
   @Test
@@ -102,8 +152,8 @@ class HttpServerTest {
   @ValueSource(
       strings = {
         "nonsense\r\n\r\n",
-        "POST /echo/a HTTP/1.1\r\nContent-Length: many\r\n\r\n",
-        "POST /echo/a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"
+        "POST /echo/a HTTP/1.1\r\nHost: localhost\r\nContent-Length: many\r\n\r\n",
+        "POST /echo/a HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"
       })
   void malformedHttpEndsOnlyItsOwnConnection(String text) throws IOException {
     RawHttpClient bystander = serve(PATIENT);
@@ -120,7 +170,10 @@ class HttpServerTest {
     RawHttpClient declared = serve(PATIENT).send(request("POST /echo/a", LARGE.repeat(100)));
     RawHttpClient chunked =
         new RawHttpClient(address)
-            .send("POST /echo/a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + chunk + chunk);
+            .send(
+                "POST /echo/a HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n"
+                    + chunk
+                    + chunk);
 
     assertThat(declared.answer().problem()).isEqualTo("413 TOO_LARGE refused");
     assertThat(chunked.answer().problem()).isEqualTo("413 TOO_LARGE refused");
@@ -131,7 +184,8 @@ class HttpServerTest {
   void expect100ContinueIsAnswered() throws IOException {
     RawHttpClient caller =
         serve(PATIENT)
-            .send("POST /echo/a HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n");
+            .send(
+                "POST /echo/a HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n");
 
     assertThat(caller.answer().status()).isEqualTo(100);
     assertThat(caller.send("b").answer().body().asText()).isEqualTo("a:b");
@@ -173,7 +227,10 @@ class HttpServerTest {
   void aRequestThatNeverEndsHasItsConnectionClosed() throws IOException {
     RawHttpClient caller = serve(new HttpLimits(100, BODY_BYTES, BODY_BYTES, NEVER, SOON, NEVER));
 
-    assertThat(caller.send("POST /echo/a HTTP/1.1\r\nContent-Length: 2\r\n\r\nb").isHungUpOn())
+    assertThat(
+            caller
+                .send("POST /echo/a HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\n\r\nb")
+                .isHungUpOn())
         .isTrue();
   }
 
@@ -183,7 +240,7 @@ class HttpServerTest {
 
     first.ask("POST /echo/a", "");
     var second = new RawHttpClient(address);
-    second.send("GET /echo/a HTTP/1.1\r\n\r\n");
+    second.send("GET /echo/a HTTP/1.1\r\nHost: localhost\r\n\r\n");
 
     assertThat(second.isHungUpOn()).isTrue();
     assertThat(first.ask("POST /echo/a", "").status()).isEqualTo(200);
@@ -235,7 +292,8 @@ class HttpServerTest {
                   return PendingResponse.waiting(
                       slowAnswer, Duration.ZERO, () -> slowCleanedUp.complete(Done.DONE));
                 }));
-    new HttpServer(routes, limits, Authenticator.disabled()).listen(thread, thread, address, null);
+    new HttpServer(routes, limits, Authenticator.disabled(), failures::add)
+        .listen(thread, thread, address, null);
     return new RawHttpClient(address);
   }
 }

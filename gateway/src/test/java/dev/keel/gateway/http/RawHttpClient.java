@@ -47,7 +47,11 @@ public final class RawHttpClient implements AutoCloseable {
 
   /** The text of a request, whose {@code call} is a method and a path. */
   public static String request(String call, String body) {
-    return call + " HTTP/1.1\r\nContent-Length: " + body.getBytes(UTF_8).length + "\r\n\r\n" + body;
+    return call
+        + " HTTP/1.1\r\nHost: localhost\r\nContent-Length: "
+        + body.getBytes(UTF_8).length
+        + "\r\n\r\n"
+        + body;
   }
 
   public Answer ask(String call, String body) throws IOException {

@@ -19,8 +19,9 @@ import java.util.regex.Pattern;
 
 /**
  * HTTP's framing, URLs and JSON bodies, served by a simulated cluster. A 500 is a bug. An input is
- * a request's head, an empty line and a body, whose length is filled in. {@code $member}, {@code
- * $term}, {@code $generation} and {@code $cursor} stand for the last such value in an answer.
+ * a request's head, an empty line and a body, whose length and host are filled in. {@code $member},
+ * {@code $term}, {@code $generation} and {@code $cursor} stand for the last such value in an
+ * answer.
  */
 public final class HttpFuzzer implements Fuzzer {
   private static final Pattern FIELD =
@@ -61,6 +62,9 @@ public final class HttpFuzzer implements Fuzzer {
     String text = template;
     for (var field : answered.entrySet()) {
       text = text.replace("$" + field.getKey(), field.getValue());
+    }
+    if (!text.contains("Host:")) {
+      text = text.replaceFirst("\r?\n", "$0Host: a$0");
     }
     String[] parts = text.split("\n\n", 2);
     if (parts.length == 2) {

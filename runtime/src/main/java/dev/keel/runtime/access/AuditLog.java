@@ -32,7 +32,7 @@ public final class AuditLog {
   }
 
   /** A caller may have chosen part of the text, and must not be able to forge a line. */
-  private static String printable(String text) {
+  public static String printable(String text) {
     return UNPRINTABLE
         .matcher(text.substring(0, Math.min(text.length(), MAX_CHARS)))
         .replaceAll("?");

@@ -20,12 +20,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A producer's state on the client's loop: a {@link TopicAccumulator} for each topic, record
  * timeouts, and the callers that wait for a flush or for buffer space.
  */
 final class RecordAccumulator implements ClientSession.Resource {
+  private static final Logger LOG = LoggerFactory.getLogger(RecordAccumulator.class);
+  private static final long WARNING_PERIOD_NANOS = Duration.ofSeconds(10).toNanos();
   private static final Failure FULL =
       Failure.refused(
           ErrorCode.OVERLOADED,
@@ -58,6 +62,7 @@ final class RecordAccumulator implements ClientSession.Resource {
   private final DeadlineTimer expiry;
   private long lastSendIndex;
   private long incomplete;
+  private @Nullable Long warnedAtNanos;
   private @Nullable Failure refusal;
 
   RecordAccumulator(
@@ -98,6 +103,13 @@ final class RecordAccumulator implements ClientSession.Resource {
   }
 
   void fail(PendingRecord record, Failure failure) {
+    long now = session.loop().nanoTime();
+    // No broker sees such a record, so only this line tells a sender that ignores its futures.
+    if (failure.code() == ErrorCode.TOO_LARGE
+        && (warnedAtNanos == null || now - warnedAtNanos >= WARNING_PERIOD_NANOS)) {
+      warnedAtNanos = now;
+      LOG.warn("Refused a record of {} bytes: {}", record.size, failure.message());
+    }
     complete(record, Result.failed(failure.withOutcome(record.outcomeOf(failure))));
     if (options.name() != null) {
       stop(failure);

@@ -45,7 +45,7 @@ class TinyElementsAttackIT {
       attack(
           cluster.brokers().getFirst().http(),
           1_990,
-          "GET /health/live HTTP/1.1\r\n\r\n".getBytes(US_ASCII),
+          "GET /health/live HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(US_ASCII),
           head.getBytes(US_ASCII));
       assertSurvives(cluster);
     }

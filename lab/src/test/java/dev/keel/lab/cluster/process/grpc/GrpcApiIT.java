@@ -3,13 +3,18 @@ package dev.keel.lab.cluster.process.grpc;
 import static dev.keel.lab.cluster.process.grpc.GrpcCaller.assertNumbered;
 import static dev.keel.lab.cluster.process.grpc.GrpcCaller.failureOf;
 import static dev.keel.lab.cluster.process.grpc.GrpcCaller.numbered;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import dev.keel.cli.terminal.Deadline;
 import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
 import dev.keel.lab.cluster.process.fixture.HttpScript;
+import dev.keel.lab.cluster.process.fixture.TestProcess;
 import io.grpc.CallOptions;
+import io.grpc.Status;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.health.v1.HealthGrpc;
@@ -17,6 +22,7 @@ import io.grpc.protobuf.ProtoUtils;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
 import io.grpc.stub.ClientCalls;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -129,10 +135,6 @@ class GrpcApiIT {
                 failureOf(() -> first.produce(good.toBuilder().setSequence(-1).build())),
                 failureOf(() -> first.produce(good.toBuilder().clearRecords().build())),
                 failureOf(() -> first.produce(numbered("no such name", 0, 1))),
-                failureOf(
-                    () ->
-                        ClientCalls.blockingUnaryCall(
-                            first.channel, unparsed, CallOptions.DEFAULT, notUtf8)),
                 failureOf(() -> first.keel.join(JoinRequest.newBuilder().setGroup("g").build())),
                 failureOf(() -> first.keel.commit(CommitRequest.getDefaultInstance())),
                 failureOf(
@@ -140,6 +142,12 @@ class GrpcApiIT {
                         first.admin.alterTopic(
                             Topic.newBuilder().setName("strict").setMinRanges(-1).build()))))
         .containsOnly("INVALID_ARGUMENT BAD_REQUEST refused");
+    assertThat(
+            failureOf(
+                () ->
+                    ClientCalls.blockingUnaryCall(
+                        first.channel, unparsed, CallOptions.DEFAULT, notUtf8)))
+        .isEqualTo("INTERNAL BAD_REQUEST refused");
     assertThat(
             List.of(
                 failureOf(() -> first.produce(good.toBuilder().addRecords(huge).build())),
@@ -153,6 +161,33 @@ class GrpcApiIT {
         .isEqualTo("INVALID_ARGUMENT BAD_REQUEST refused");
 
     assertNumbered(second.read("strict", "", 10).getRecordsList(), 0, 10);
+  }
+
+  @Test
+  void aMessageOverTheLimitGetsOneStatusCompressedOrNotAndLeavesOneKindOfTrace() throws Exception {
+    first.createTopic("large");
+    var record = NewRecord.newBuilder().setValue(ByteString.copyFrom(new byte[10 << 20]));
+    var request = ProduceRequest.newBuilder().setTopic("large").addRecords(record).build();
+    var gzipped = KeelGrpc.newBlockingV2Stub(second.channel).withCompression("gzip").produce();
+    gzipped.write(numbered("large", 0, 5));
+    gzipped.write(request);
+
+    assertThat(gzipped.read().getIdsList()).hasSize(5);
+    assertThat(failureOf(gzipped::read)).isEqualTo("RESOURCE_EXHAUSTED TOO_LARGE refused");
+    assertThat(Status.fromThrowable(catchThrowable(() -> second.produce(request))).getCode())
+        .isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+    String line = "with TOO_LARGE: Uncompressed, a request may hold";
+    assertThat(
+            Deadline.after(TestProcess.PATIENCE)
+                .await(() -> CLUSTER.logs().split(line, -1).length == 3))
+        .as(CLUSTER::logs)
+        .isTrue();
+    assertThat(CLUSTER.logs()).doesNotContain("SEVERE", "Unknown channel option");
+    URI metrics = URI.create("http://" + CLUSTER.brokers().get(1).http() + "/metrics");
+    try (var text = metrics.toURL().openStream()) {
+      assertThat(new String(text.readAllBytes(), UTF_8))
+          .contains("keel_gateway_failures_total{code=\"TOO_LARGE\",protocol=\"grpc\"} 2");
+    }
   }
 
   @Test
