@@ -42,14 +42,16 @@ function recordOf(message: Record__Output): KeelRecord {
   if (message.headerList.length === 0) {
     return message as KeelRecord;
   }
-  const texts = new Map<string, string>();
+  const texts: Record<string, string> = {};
   const headerList = message.headerList.map(({ name, value = null }) => ({ name, value }));
   for (const { name, value } of headerList) {
-    if (value && isUtf8(value)) {
-      texts.set(name, value.toString());
+    const text = value?.toString() ?? "";
+    // Decoding marks bad bytes, so the slower check is rarely needed.
+    if (value && (!text.includes("\ufffd") || isUtf8(value))) {
+      texts[name] = text;
     } else {
-      texts.delete(name);
+      delete texts[name];
     }
   }
-  return Object.assign(message, { headers: Object.fromEntries(texts), headerList });
+  return Object.assign(message, { headers: texts, headerList });
 }

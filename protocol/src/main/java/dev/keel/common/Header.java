@@ -1,5 +1,6 @@
 package dev.keel.common;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +24,9 @@ public record Header(String name, @Nullable Bytes value) {
     if (texts.isEmpty()) {
       return List.of();
     }
-    return texts.entrySet().stream().map(entry -> of(entry.getKey(), entry.getValue())).toList();
+    List<Header> headers = new ArrayList<>(texts.size());
+    texts.forEach((name, text) -> headers.add(of(name, text)));
+    return List.copyOf(headers);
   }
 
   /** The last value of each name. A name is left out if that value is null, or is not UTF-8. */
@@ -33,9 +36,12 @@ public record Header(String name, @Nullable Bytes value) {
     }
     Map<String, String> texts = new LinkedHashMap<>();
     for (Header header : headers) {
-      header
-          .text()
-          .ifPresentOrElse(text -> texts.put(header.name, text), () -> texts.remove(header.name));
+      Optional<String> text = header.text();
+      if (text.isPresent()) {
+        texts.put(header.name, text.get());
+      } else {
+        texts.remove(header.name);
+      }
     }
     return Collections.unmodifiableMap(texts);
   }
