@@ -17,6 +17,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Protocol and runtime
 
 - [Records as the schema](records-as-schema.md): the codec is derived from Java records, in the Protocol Buffers wire format.
+- [A record is kept as it was sent](record-attributes.md): nulls, header lists and event times, in bytes that no stored record could have.
 - [Compiled codec](compiled-codec.md): each record's codec is generated as bytecode.
 - [Loops](loops-are-netty-loops.md): a loop is a Netty event loop, and batches by turn.
 - [Files and interrupts](files-survive-interrupts.md): files are channels that an interrupt cannot close.
@@ -98,6 +99,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The Kafka listener](kafka-listener.md): one partition, led by node 0, so that resends stay in order.
 - [Stateless HTTP](http-keeps-no-state.md): any broker serves any request.
 - [The gRPC API](grpc-api.md): callers keep the state, deliveries are pulled, and a stream reads ahead.
+- [The listeners against their specifications](listeners-and-their-specifications.md): which statuses changed, and which differences stay.
 - [Gateways check their own callers](gateways-check-their-own-callers.md): their shared client has every right, and each route declares the one that it needs.
 - [Class data sharing](classes-archived-at-build.md): classes are archived at build time, for a quick start.
 - [Port checks](ports-are-checked-first.md): ports are checked before a data directory is claimed.

@@ -41,7 +41,7 @@ export function trust(given?: string): ChannelCredentials {
     const roots = (blocks ?? [""]).map((block) => new X509Certificate(block).toString());
     return credentials.createSsl(Buffer.from(roots.join("")));
   } catch (cause) {
-    const message = `The file ${file} (${source}) does not hold certificates in PEM, or one is damaged.`;
+    const message = `The file ${file} (${source}) does not hold certificates in PEM, or one is damaged or indented.`;
     throw new Error(message, { cause });
   }
 }

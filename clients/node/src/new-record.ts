@@ -1,5 +1,5 @@
 /** Checks and copies what is sent, since a bad field would fail its whole batch. */
-import { millisOf } from "./settings.js";
+import { millisOf, requireKnown } from "./settings.js";
 
 /** About what a waiting header takes beyond its own bytes. */
 const HEADER_OVERHEAD_BYTES = 100;
@@ -32,8 +32,12 @@ export function messageOf(
   key: string | Uint8Array,
   value: string | Uint8Array | null,
   headers: NewHeaders,
-  { eventTime }: SendOptions,
+  options?: SendOptions,
 ): RecordMessage {
+  if (options !== undefined) {
+    requireKnown(options, "eventTime");
+  }
+  const eventTime = options?.eventTime;
   return {
     key: copyOf(key),
     value: value === null ? undefined : copyOf(value),

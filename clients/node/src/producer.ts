@@ -66,7 +66,7 @@ export class Producer {
     key: string | Uint8Array,
     value: string | Uint8Array | null,
     headers: NewHeaders = [],
-    options: SendOptions = {},
+    options?: SendOptions,
   ): Promise<string | undefined> {
     return new Promise((resolve, reject) => {
       const record = messageOf(key, value, headers, options);

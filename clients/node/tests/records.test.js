@@ -70,6 +70,7 @@ test("a bad record fails alone, and says why", async () => {
     [/1,000 headers/, "many", Array.from({ length: 1001 }, () => ({ name: "h", value: "" }))],
     [/eventTime/, "when", {}, { eventTime: "2027-01-04" }],
     [/name, value/, "pairs", [["port", "Leith"]]],
+    [/'timestamp' is not known/, "when", {}, { timestamp: 1 }],
     [/must be a string/, undefined],
   ];
 
@@ -80,7 +81,7 @@ test("a bad record fails alone, and says why", async () => {
     ]),
   );
 
-  assert.equal((await take(5, client.read(topic))).map((record) => record.value).join(""), "01234");
+  assert.equal((await take(6, client.read(topic))).map((record) => record.value).join(""), "012345");
 });
 
 test("a start may be any unambiguous time, or a saved cursor", async () => {

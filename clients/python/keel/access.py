@@ -44,7 +44,7 @@ def trust(tls_ca: Optional[File]) -> Optional[grpc.ChannelCredentials]:
         ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(cadata=roots.decode())
     except (ssl.SSLError, ValueError) as error:
         raise ValueError(
-            f"The file {file} ({source}) does not hold certificates in PEM, or one is damaged."
+            f"The file {file} ({source}) does not hold certificates in PEM, or one is damaged or indented."
         ) from error
     return grpc.ssl_channel_credentials(roots)
 
