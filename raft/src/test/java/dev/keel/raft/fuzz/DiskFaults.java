@@ -1,0 +1,78 @@
+package dev.keel.raft.fuzz;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.cluster.Tenure;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes proofs away, sends disks back and loses them. Any number of proofs may be lost, but only
+ * one disk is bad at a time, unless the trial accepts a loss.
+ */
+final class DiskFaults {
+  private final Group group;
+  
+
+  /** It is bad until it is removed, or admitted in a tenure that began after it went back. */
+  private @Nullable Member wentBack;
+
+  private Tenure wentBackTo = Tenure.FIRST;
+
+  /** It is bad until it is removed. */
+  private @Nullable Member lost;
+
+  DiskFaults(Group group) {
+    this.group = group;
+  }
+
+  void strike(Member victim) {
+    switch (group.random.nextInt(12)) {
+      case 0 -> victim.cutPower();
+      case 1 -> {
+        if (group.random.nextInt(4) == 0) {
+          group.members().forEach(Member::cutPower);
+        }
+      }
+      case 2, 3 -> victim.changeMachine();
+      case 4 -> lose(victim);
+      default -> sendBack(hasOldDisk() ? requireNonNull(wentBack) : victim);
+    }
+    victim.start();
+  }
+
+  void sendBack(Member victim) {
+    if ((hasOldDisk() && !victim.equals(wentBack)) || (hasLostDisk() && !group.mix.acceptsLoss())) {
+      return;
+    }
+    group.referee.reachIf(wentBack != null && !victim.equals(wentBack), RareCase.RESTORE_OF_A_SECOND_DISK);
+    group.trace(() -> "send back " + victim);
+    wentBack = victim;
+    if (victim.hasOldMachine() && group.random.nextBoolean()) {
+      victim.returnToOldMachine();
+    } else {
+      victim.restore(); }
+ wentBackTo = victim.tenure();
+    victim.start();
+    if (group.mix.acceptsLoss() && group.random.nextInt(4) == 0) {
+      group.leaders().forEach(leader -> lose(leader.member));
+    }
+  }
+
+  boolean hasOldDisk() {
+    return wentBack != null && !group.mover.isRemoved(wentBack.id) && !(wentBack.isAdmitted() && wentBack.tenure().isAfter(wentBackTo));
+  }
+
+  boolean hasLostDisk() {
+    return lost != null && !group.mover.isRemoved(lost.id);
+  }
+
+  private void lose(Member victim) {
+    if (!group.mix.emptyDisks() || hasLostDisk() || (hasOldDisk() && !group.mix.acceptsLoss())) {
+      return;
+    }
+    group.trace(() -> "lose " + victim);
+    lost = victim;
+    victim.destroy();
+    victim.giveUp();
+  }
+}
