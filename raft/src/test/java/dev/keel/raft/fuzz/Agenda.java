@@ -9,7 +9,8 @@ final class Agenda {
   private record Event(long dueMillis, long order, Runnable action) {}
 
   private final Queue<Event> events =
-      new PriorityQueue<>(Comparator.comparingLong(Event::dueMillis).thenComparingLong(Event::order));
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::dueMillis).thenComparingLong(Event::order));
   private long nowMillis;
   private long planned;
 

@@ -28,7 +28,8 @@ final class Digest {
     check(entry.index() == index + 1, "entries are applied in order");
     index++;
     value = 1_000_003 * value + entry.term();
-    if (entry.payload() instanceof RaftEntryPayload.Commands commands && !commands.encoded().isEmpty()) {
+    if (entry.payload() instanceof RaftEntryPayload.Commands commands
+        && !commands.encoded().isEmpty()) {
       value = 31 * value + commands.encoded().getFirst().hashCode();
     }
   }

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class DiskFaults {
   private final Group group;
-  
 
   /** It is bad until it is removed, or admitted in a tenure that began after it went back. */
   private @Nullable Member wentBack;
@@ -44,14 +43,16 @@ final class DiskFaults {
     if ((hasOldDisk() && !victim.equals(wentBack)) || (hasLostDisk() && !group.mix.acceptsLoss())) {
       return;
     }
-    group.referee.reachIf(wentBack != null && !victim.equals(wentBack), RareCase.RESTORE_OF_A_SECOND_DISK);
+    group.referee.reachIf(
+        wentBack != null && !victim.equals(wentBack), RareCase.RESTORE_OF_A_SECOND_DISK);
     group.trace(() -> "send back " + victim);
     wentBack = victim;
     if (victim.hasOldMachine() && group.random.nextBoolean()) {
       victim.returnToOldMachine();
     } else {
-      victim.restore(); }
- wentBackTo = victim.tenure();
+      victim.restore();
+    }
+    wentBackTo = victim.tenure();
     victim.start();
     if (group.mix.acceptsLoss() && group.random.nextInt(4) == 0) {
       group.leaders().forEach(leader -> lose(leader.member));
@@ -59,7 +60,9 @@ final class DiskFaults {
   }
 
   boolean hasOldDisk() {
-    return wentBack != null && !group.mover.isRemoved(wentBack.id) && !(wentBack.isAdmitted() && wentBack.tenure().isAfter(wentBackTo));
+    return wentBack != null
+        && !group.mover.isRemoved(wentBack.id)
+        && !(wentBack.isAdmitted() && wentBack.tenure().isAfter(wentBackTo));
   }
 
   boolean hasLostDisk() {

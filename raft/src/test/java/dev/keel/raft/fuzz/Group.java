@@ -45,11 +45,16 @@ final class Group {
     this.referee = new Referee(mix.acceptsLoss());
     this.mover = new Mover(this);
     List<ReplicaIncarnation> voters =
-        LongStream.rangeClosed(1, pick(List.of(3, 3, 5))).mapToObj(DiskId::new).map(ReplicaIncarnation::initial).toList();
+        LongStream.rangeClosed(1, pick(List.of(3, 3, 5)))
+            .mapToObj(DiskId::new)
+            .map(ReplicaIncarnation::initial)
+            .toList();
     if (mix.seeded()) {
       seed(voters);
     } else {
-      voters.forEach(voter -> add(voter, Tenure.FIRST, StoredLog.empty(RaftConfiguration.of(voters, List.of()))));
+      voters.forEach(
+          voter ->
+              add(voter, Tenure.FIRST, StoredLog.empty(RaftConfiguration.of(voters, List.of()))));
     }
   }
 
@@ -84,7 +89,10 @@ final class Group {
   void send(RaftMessage message) {
     observer.accept(message);
     referee.reachIf(message.rpc() instanceof TimeoutNow, RareCase.TRANSFER_URGED);
-    links.carry(message, () -> member(message.to()).life().ifPresent(life -> life.run(() -> deliver(message, life))));
+    links.carry(
+        message,
+        () ->
+            member(message.to()).life().ifPresent(life -> life.run(() -> deliver(message, life))));
   }
 
   <T> T pick(List<T> choices) {
@@ -107,8 +115,10 @@ final class Group {
   /** One replica may have missed the seed. Each is in a tenure that the parent had admitted. */
   private void seed(List<ReplicaIncarnation> voters) {
     Tenure tenure = new Tenure(1);
-    List<Admission> admissions = voters.stream().map(voter -> new Admission(voter.disk(), tenure)).toList();
-    RaftSnapshot snapshot = new RaftSnapshot(1, 7, RaftConfiguration.of(voters, admissions), new Digest().chunks());
+    List<Admission> admissions =
+        voters.stream().map(voter -> new Admission(voter.disk(), tenure)).toList();
+    RaftSnapshot snapshot =
+        new RaftSnapshot(1, 7, RaftConfiguration.of(voters, admissions), new Digest().chunks());
     StoredLog seeded = new StoredLog(HardState.initial(snapshot.term()), snapshot, List.of());
     for (ReplicaIncarnation voter : voters) {
       boolean missed = voter.equals(voters.getFirst()) && random.nextBoolean();

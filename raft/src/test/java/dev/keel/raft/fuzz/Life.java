@@ -24,17 +24,17 @@ final class Life {
   private record Read(long term, long round, long index, Referee.Place committedBefore) {}
 
   final Member member;
-final RaftNode node;
+  final RaftNode node;
   final Digest state = new Digest();
   private final Group group;
-  
+
   private final Agenda agenda;
   private final Referee referee;
   private final MemoryDisk disk;
   private final Queue<Read> reads = new ArrayDeque<>();
   private final int flushMillis;
   private boolean isOver;
-private boolean isSuperseded;
+  private boolean isSuperseded;
   private boolean isFlushing;
   private long pausedUntilMillis;
   private long stalledUntilMillis;
@@ -111,7 +111,8 @@ private boolean isSuperseded;
 
   void read() {
     if (node.isEstablished()) {
-      reads.add(new Read(node.term(), node.beginReadRound(), node.commitIndex(), referee.committed()));
+      reads.add(
+          new Read(node.term(), node.beginReadRound(), node.commitIndex(), referee.committed()));
     }
   }
 
@@ -128,7 +129,8 @@ private boolean isSuperseded;
 
   private void store() {
     List<LogWrite> writes = node.takeWrites();
-    writes.forEach(write -> referee.reachIf(write instanceof LogWrite.Truncate, RareCase.LOG_TRUNCATED));
+    writes.forEach(
+        write -> referee.reachIf(write instanceof LogWrite.Truncate, RareCase.LOG_TRUNCATED));
     disk.write(writes);
     int count = disk.unflushedCount();
     if (count > 0 && !isFlushing) {

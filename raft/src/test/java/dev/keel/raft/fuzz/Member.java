@@ -32,7 +32,7 @@ final class Member implements PeerFacts {
   private final Group group;
   private final List<Image> copies = new ArrayList<>();
   private final int gossipMillis;
- private Image image;
+  private Image image;
   private @Nullable Image onOldMachine;
   private @Nullable Life life;
   private boolean isGone;
@@ -41,7 +41,7 @@ final class Member implements PeerFacts {
   Member(Group group, ReplicaIncarnation id, Tenure tenure, StoredLog log) {
     this.group = group;
     this.id = id;
- this.gossipMillis = group.random.nextInt(5_000);
+    this.gossipMillis = group.random.nextInt(5_000);
     this.image = new Image(log, tenure, true);
     copies.add(image.withoutProof());
   }
@@ -167,17 +167,28 @@ final class Member implements PeerFacts {
     }
     RaftNode node = life.node;
     return "%s %s in term %d, %s, log to %d of term %d, committed to %d, %s"
-        .formatted(name, node.role(), node.term(), node.standing(), node.lastIndex(), node.lastTerm(), node.commitIndex(), node.configuration());
+        .formatted(
+            name,
+            node.role(),
+            node.term(),
+            node.standing(),
+            node.lastIndex(),
+            node.lastTerm(),
+            node.commitIndex(),
+            node.configuration());
   }
 
   private void goBackTo(Image earlier) {
     Referee referee = group.referee;
     if (life != null) {
       referee.reachIf(life.node.role() == Role.LEADER, RareCase.RESTORE_OF_A_LEADER);
-      referee.reachIf(earlier.log().lastIndex() < life.node.commitIndex(), RareCase.RESTORE_LOST_COMMITTED_ENTRIES);
+      referee.reachIf(
+          earlier.log().lastIndex() < life.node.commitIndex(),
+          RareCase.RESTORE_LOST_COMMITTED_ENTRIES);
     }
     crash();
-    referee.reachIf(earlier.log().state().term() < image.log().state().term(), RareCase.RESTORE_LOST_A_TERM);
+    referee.reachIf(
+        earlier.log().state().term() < image.log().state().term(), RareCase.RESTORE_LOST_A_TERM);
     image = earlier;
   }
 }

@@ -11,10 +11,16 @@ import java.util.Random;
  * @param emptyDisks a disk is lost for good, and comes to count as empty
  * @param acceptsLoss a disk may be lost while another has gone back, so writes may be lost too
  */
-record Mix(boolean seeded, boolean moves, boolean restores, boolean emptyDisks, boolean acceptsLoss) {
+record Mix(
+    boolean seeded, boolean moves, boolean restores, boolean emptyDisks, boolean acceptsLoss) {
   static Mix draw(Random random) {
     boolean restores = random.nextInt(5) > 0;
     boolean emptyDisks = restores && random.nextInt(3) == 0;
-    return new Mix(random.nextInt(4) == 0, random.nextBoolean(), restores, emptyDisks, emptyDisks && random.nextBoolean());
+    return new Mix(
+        random.nextInt(4) == 0,
+        random.nextBoolean(),
+        restores,
+        emptyDisks,
+        emptyDisks && random.nextBoolean());
   }
 }

@@ -61,7 +61,8 @@ final class Mover {
     List<ReplicaIncarnation> leaving = removals.remove(new Slot(entry.index(), entry.term()));
     if (leaving != null) {
       removed.addAll(leaving);
-      leaving.forEach(id -> group.agenda.after(group.random.nextInt(3_000), () -> deleteLog(group.member(id))));
+      leaving.forEach(
+          id -> group.agenda.after(group.random.nextInt(3_000), () -> deleteLog(group.member(id))));
     }
   }
 
@@ -74,7 +75,8 @@ final class Mover {
   }
 
   private void propose(RaftNode leader, RaftConfiguration next) {
-    List<ReplicaIncarnation> leaving = leader.configuration().all().filter(id -> next.on(id.disk()).isEmpty()).toList();
+    List<ReplicaIncarnation> leaving =
+        leader.configuration().all().filter(id -> next.on(id.disk()).isEmpty()).toList();
     if (leaving.contains(leader.leader())) {
       leader.transferTo(group.pick(next.voters()));
       return;
@@ -126,7 +128,10 @@ final class Mover {
 
   private static boolean outlivesAnyZone(List<ReplicaIncarnation> voters) {
     return (voters.size() == 3 || voters.size() == 5)
-        && voters.stream().collect(Collectors.groupingBy(Member::zoneOf, Collectors.counting())).values().stream()
+        && voters.stream()
+            .collect(Collectors.groupingBy(Member::zoneOf, Collectors.counting()))
+            .values()
+            .stream()
             .allMatch(inZone -> 2 * inZone < voters.size());
   }
 }

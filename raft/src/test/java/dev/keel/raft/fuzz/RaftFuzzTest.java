@@ -12,7 +12,9 @@ class RaftFuzzTest {
   void everySeedIsSafeAndRecoversAndEveryRareCaseIsReached() {
     Summary summary = new Summary();
 
-    LongStream.range(0, SEEDS).parallel().forEach(seed -> summary.add(new Trial(seed, false).run()));
+    LongStream.range(0, SEEDS)
+        .parallel()
+        .forEach(seed -> summary.add(new Trial(seed, false).run()));
 
     assertThat(summary.breaches()).isEmpty();
     assertThat(summary.reached()).contains(RareCase.values());

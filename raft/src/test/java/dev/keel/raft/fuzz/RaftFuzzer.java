@@ -23,7 +23,10 @@ public final class RaftFuzzer {
               summary.add(new Trial(seeds.getAndIncrement(), false).run());
             }
           };
-      for (Thread thread : Stream.generate(() -> Thread.ofPlatform().start(work)).limit(Long.parseLong(args[1])).toList()) {
+      for (Thread thread :
+          Stream.generate(() -> Thread.ofPlatform().start(work))
+              .limit(Long.parseLong(args[1]))
+              .toList()) {
         thread.join();
       }
     }

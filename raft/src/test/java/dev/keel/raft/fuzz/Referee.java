@@ -39,7 +39,8 @@ final class Referee {
     if (first == null) {
       reachIf(!node.standing().admitted(), RareCase.UNADMITTED_LEADER_ELECTED);
       reachIf(node.configuration().isJoint(), RareCase.LEADER_ELECTED_IN_A_JOINT_CONFIGURATION);
-      reachIf(node.term() == Term.NONE.afterJump().value(), RareCase.LEADER_ELECTED_WITH_AN_EMPTY_DISK);
+      reachIf(
+          node.term() == Term.NONE.afterJump().value(), RareCase.LEADER_ELECTED_WITH_AN_EMPTY_DISK);
     }
   }
 
@@ -48,7 +49,8 @@ final class Referee {
     Place place = placeOf(term, state.index());
     long first = digests.computeIfAbsent(place, unused -> state.value());
     check(first == state.value(), "all replicas apply the same entries");
-    reachIf(digests.getOrDefault(placeOf(0, state.index()), first) != first, RareCase.ACCEPTED_LOSS);
+    reachIf(
+        digests.getOrDefault(placeOf(0, state.index()), first) != first, RareCase.ACCEPTED_LOSS);
     if (committed.isBefore(place)) {
       committed = place;
     }

@@ -39,7 +39,10 @@ final class Summary {
       text.append("%,9d %s%n".formatted(reached.getOrDefault(rare, 0), rare));
     }
     breaches.forEach(
-        (breach, seeds) -> text.append("%,9d FAILED, such as %s: %s%n".formatted(seeds.size(), seeds.stream().limit(SEEDS_SHOWN).toList(), breach)));
+        (breach, seeds) ->
+            text.append(
+                "%,9d FAILED, such as %s: %s%n"
+                    .formatted(seeds.size(), seeds.stream().limit(SEEDS_SHOWN).toList(), breach)));
     return text.toString();
   }
 }

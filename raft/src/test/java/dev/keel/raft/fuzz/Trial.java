@@ -88,7 +88,10 @@ final class Trial {
       return;
     }
     demandProgress("with every disk that is left");
-    demand("every member catches up and is admitted", () -> group.leaders().stream().anyMatch(this::hasAllAdmitted), leader -> {});
+    demand(
+        "every member catches up and is admitted",
+        () -> group.leaders().stream().anyMatch(this::hasAllAdmitted),
+        leader -> {});
     recoverWithoutAZone();
   }
 
@@ -98,43 +101,74 @@ final class Trial {
    */
   private void recoverWithoutAZone() {
     List<Member> inUse = group.members().stream().filter(this::isInAnyConfiguration).toList();
-    if (faults.disks.hasOldDisk() || faults.disks.hasLostDisk() || !inUse.stream().allMatch(Member::isAdmitted)) {
+    if (faults.disks.hasOldDisk()
+        || faults.disks.hasLostDisk()
+        || !inUse.stream().allMatch(this::staysAdmitted)) {
       return;
     }
-    group.referee.reachIf(group.running().stream().anyMatch(life -> life.node.configuration().isJoint()), RareCase.ZONE_LOST_DURING_A_MOVE);
+    group.referee.reachIf(
+        group.running().stream().anyMatch(life -> life.node.configuration().isJoint()),
+        RareCase.ZONE_LOST_DURING_A_MOVE);
     group.referee.reachIf(group.mix.restores(), RareCase.ZONE_LOST_AFTER_ADMISSIONS);
     int zone = random.nextInt(Member.ZONES);
-    group.members().stream().filter(member -> Member.zoneOf(member.id) == zone || random.nextBoolean()).forEach(Member::crash);
-    group.members().stream().filter(member -> Member.zoneOf(member.id) != zone).forEach(Member::start);
+    group.members().stream()
+        .filter(member -> Member.zoneOf(member.id) == zone || random.nextBoolean())
+        .forEach(Member::crash);
+    group.members().stream()
+        .filter(member -> Member.zoneOf(member.id) != zone)
+        .forEach(Member::start);
     demandProgress("without a zone");
     group.members().forEach(Member::start);
   }
 
   /**
-   * An accepted loss may include a voter's removal. That voter has deleted its log, so with the lost
-   * disk a majority may be gone, and the group needs a recovery.
+   * An accepted loss may include a voter's removal. That voter has deleted its log, so with the
+   * lost disk a majority may be gone, and the group needs a recovery.
    */
   private boolean hasLostARemoval() {
     group.agenda.run(SETTLING_MILLIS);
-    return faults.disks.hasOldDisk() && faults.disks.hasLostDisk() && group.leaders().isEmpty()
-        && group.running().stream().flatMap(life -> life.node.configuration().voters().stream()).anyMatch(group.mover::isRemoved);
+    return faults.disks.hasOldDisk()
+        && faults.disks.hasLostDisk()
+        && group.leaders().isEmpty()
+        && group.running().stream()
+            .flatMap(life -> life.node.configuration().voters().stream())
+            .anyMatch(group.mover::isRemoved);
   }
 
-  
+  /** An uncommitted entry may name a later tenure, from before a restore. That ends this one. */
+  private boolean staysAdmitted(Member member) {
+    return member.isAdmitted()
+        && !member.life().orElseThrow().node.latestTenure().isAfter(member.tenure())
+        && group.running().stream()
+            .noneMatch(
+                life -> life.node.configuration().tenureOf(member.id).isAfter(member.tenure()));
+  }
 
   private boolean isInAnyConfiguration(Member member) {
-    return group.running().stream().anyMatch(life -> life.node.configuration().all().anyMatch(member.id::equals));
+    return group.running().stream()
+        .anyMatch(life -> life.node.configuration().all().anyMatch(member.id::equals));
   }
 
   private boolean hasAllAdmitted(Life leader) {
-    return leader.node.configuration().all().map(group::member).filter(member -> !member.isGone())
-        .allMatch(member -> member.isAdmitted() && member.life().orElseThrow().state.value() == leader.state.value());
+    return leader
+        .node
+        .configuration()
+        .all()
+        .map(group::member)
+        .filter(member -> !member.isGone())
+        .allMatch(
+            member ->
+                member.isAdmitted()
+                    && member.life().orElseThrow().state.value() == leader.state.value());
   }
 
   private void demandProgress(String circumstance) {
     group.agenda.run(SETTLING_MILLIS);
     Referee.Place committed = group.referee.committed();
-    demand("a write commits " + circumstance, () -> committed.isBefore(group.referee.committed()), Life::write);
+    demand(
+        "a write commits " + circumstance,
+        () -> committed.isBefore(group.referee.committed()),
+        Life::write);
     long reads = group.answeredReads;
     demand("a read is answered " + circumstance, () -> group.answeredReads > reads, Life::read);
   }

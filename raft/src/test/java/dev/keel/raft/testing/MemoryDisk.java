@@ -34,7 +34,8 @@ public final class MemoryDisk {
       switch (unflushed.remove()) {
         case LogWrite.SetState write -> state = write.state();
         case LogWrite.Append write -> entries.add(write.entry());
-        case LogWrite.Truncate write -> entries.removeIf(entry -> entry.index() >= write.firstIndex());
+        case LogWrite.Truncate write ->
+            entries.removeIf(entry -> entry.index() >= write.firstIndex());
         case LogWrite.Replace write -> replace(write.log());
         case LogWrite.StageChunk unused -> {}
       }
