@@ -3,6 +3,7 @@ package dev.keel.raft.fuzz;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.protocol.cluster.Tenure;
+import dev.keel.protocol.cluster.Term;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,7 @@ final class DiskFaults {
   }
 
   void sendBack(Member victim) {
-    if ((hasOldDisk() && !victim.equals(wentBack)) || (hasLostDisk() && !group.mix.acceptsLoss())) {
+    if ((hasOldDisk() && !victim.equals(wentBack)) || !mayGoBackBesideALostDisk(victim)) {
       return;
     }
     group.referee.reachIf(
@@ -67,6 +68,16 @@ final class DiskFaults {
 
   boolean hasLostDisk() {
     return lost != null && !group.mover.isRemoved(lost.id);
+  }
+
+  /**
+   * A voter that forgets a jump during a move lets one that missed the move jump to the same term.
+   * That is a known limit, which the model in {@code checks/model} shows.
+   */
+  private boolean mayGoBackBesideALostDisk(Member victim) {
+    boolean mayForgetAJump =
+        group.mix.moves() && new Term(victim.durable().state().term()).hasJumpedSince(Term.NONE);
+    return !hasLostDisk() || (group.mix.acceptsLoss() && !mayForgetAJump);
   }
 
   private void lose(Member victim) {

@@ -119,6 +119,9 @@ final class Group {
         voters.stream().map(voter -> new Admission(voter.disk(), tenure)).toList();
     RaftSnapshot snapshot =
         new RaftSnapshot(1, 7, RaftConfiguration.of(voters, admissions), new Digest().chunks());
+    Digest state = new Digest();
+    state.restore(snapshot);
+    referee.commits(snapshot.term(), state);
     StoredLog seeded = new StoredLog(HardState.initial(snapshot.term()), snapshot, List.of());
     for (ReplicaIncarnation voter : voters) {
       boolean missed = voter.equals(voters.getFirst()) && random.nextBoolean();

@@ -6,8 +6,8 @@ import dev.keel.protocol.cluster.Term;
 import dev.keel.raft.core.LogEntry;
 import dev.keel.raft.core.LogWrite;
 import dev.keel.raft.core.RaftEntryPayload;
-import dev.keel.raft.core.RaftNode.Role;
 import dev.keel.raft.core.RaftNode;
+import dev.keel.raft.core.RaftNode.Role;
 import dev.keel.raft.core.RaftTime;
 import dev.keel.raft.core.StoredLog;
 import dev.keel.raft.testing.MemoryDisk;
@@ -149,13 +149,13 @@ final class Life {
     RaftNode.Committed committed = node.takeCommitted();
     if (committed.snapshot() != null) {
       state.restore(committed.snapshot());
-      referee.applied(node.term(), state);
+      referee.applied(node, state);
       referee.reach(RareCase.SNAPSHOT_INSTALLED);
       referee.reachIf(!node.standing().admitted(), RareCase.SNAPSHOT_INSTALLED_WHILE_UNADMITTED);
     }
     for (LogEntry entry : committed.entries()) {
       state.apply(entry);
-      referee.applied(node.term(), state);
+      referee.applied(node, state);
       group.mover.onCommitted(entry);
     }
   }

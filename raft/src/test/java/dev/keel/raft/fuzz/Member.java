@@ -7,8 +7,8 @@ import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.Tenure;
 import dev.keel.raft.core.PeerFacts;
 import dev.keel.raft.core.RaftConfiguration;
-import dev.keel.raft.core.RaftNode.Role;
 import dev.keel.raft.core.RaftNode;
+import dev.keel.raft.core.RaftNode.Role;
 import dev.keel.raft.core.RaftSnapshot;
 import dev.keel.raft.core.StoredLog;
 import java.util.ArrayList;
@@ -104,8 +104,12 @@ final class Member implements PeerFacts {
     return group.agenda.millis() - gossipMillis >= group.member(peer).givenUpAtMillis;
   }
 
+  StoredLog durable() {
+    return life == null ? image.log() : life.durable();
+  }
+
   void copyDisk() {
-    copies.add(new Image(life == null ? image.log() : life.durable(), tenure(), false));
+    copies.add(new Image(durable(), tenure(), false));
   }
 
   /** Goes back to a copy of the disk: often the last, and otherwise any. */

@@ -4,8 +4,10 @@ import static dev.keel.protocol.Invariant.check;
 
 import dev.keel.protocol.cluster.Term;
 import dev.keel.raft.core.RaftNode;
+import dev.keel.raft.core.RaftNode.Role;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
@@ -22,6 +24,9 @@ final class Referee {
     }
   }
 
+  private record State(long index, long digest) {}
+
+  private final Set<State> committedStates = new HashSet<>();
   private final Map<Long, Object> leaders = new HashMap<>();
   private final Map<Place, Long> digests = new HashMap<>();
   private final Set<RareCase> reached = EnumSet.noneOf(RareCase.class);
@@ -44,11 +49,23 @@ final class Referee {
     }
   }
 
-  /** A replica has learned in {@code term} that this state is committed. */
-  void applied(long term, Digest state) {
+  /**
+   * A follower's term says nothing of the history, since a leader passes on earlier commits too.
+   */
+  void applied(RaftNode node, Digest state) {
+    if (node.role() == Role.LEADER) {
+      commits(node.term(), state);
+    }
+    check(
+        committedStates.contains(new State(state.index(), state.value())),
+        "a follower applies only what a leader has committed");
+  }
+
+  void commits(long term, Digest state) {
+    committedStates.add(new State(state.index(), state.value()));
     Place place = placeOf(term, state.index());
     long first = digests.computeIfAbsent(place, unused -> state.value());
-    check(first == state.value(), "all replicas apply the same entries");
+    check(first == state.value(), "all leaders commit the same entries");
     reachIf(
         digests.getOrDefault(placeOf(0, state.index()), first) != first, RareCase.ACCEPTED_LOSS);
     if (committed.isBefore(place)) {

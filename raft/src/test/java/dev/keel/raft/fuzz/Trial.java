@@ -2,8 +2,8 @@ package dev.keel.raft.fuzz;
 
 import static dev.keel.protocol.Invariant.check;
 
-import dev.keel.raft.core.RaftNode.Role;
 import dev.keel.raft.core.RaftNode;
+import dev.keel.raft.core.RaftNode.Role;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;

@@ -32,7 +32,10 @@ class ReplicationTest extends ThreeVoters {
     long index = a.node.lastIndex();
     a.crash();
     cluster.connect(a, b);
-    cluster.drop(message -> message.rpc() instanceof AppendEntries request && request.entries().stream().anyMatch(entry -> entry.index() > index));
+    cluster.drop(
+        message ->
+            message.rpc() instanceof AppendEntries request
+                && request.entries().stream().anyMatch(entry -> entry.index() > index));
 
     cluster.elect(a);
     heartbeat();
