@@ -88,6 +88,7 @@ class AfterALateRollbackTest {
           createWith("d1");
         },
         () -> createWith("d2"));
+    cluster.addBroker();
     cluster.awaitStatus(status -> status.underReplicated() == 0);
     cluster.addBroker();
     cluster.addBroker();

@@ -3,6 +3,7 @@ package dev.keel.lab.cluster.scenario.disks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.Start;
+import dev.keel.common.Bytes;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
@@ -14,6 +15,7 @@ import dev.keel.storage.StorageSettings;
 import dev.keel.storage.format.FileKind;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +31,7 @@ class RolledBackDiskTest {
   private final SimBroker bystander = cluster.withDisk(segment.placement().followers().get(1));
   private final RawClient peer = RawClient.posingAsBroker(cluster);
   private Drive.Copy backup = suspect.machine().drive().copy();
+  private Map<String, Bytes> memoryAtBackup = Map.of();
 
   @Test
   void aRestoredCopyNeverAnswersAndGoesOnAsAnEmptyDiskOfTheCluster() {
@@ -140,6 +143,7 @@ class RolledBackDiskTest {
   void aLatePeerDetectsARollbackThoughTheBrokerHasSinceWrittenAndRestarted() {
     acknowledgeToTheWriterAlone();
     suspect.machine().drive().restore(backup);
+    suspect.machine().runDirectory().replaceAll(memoryAtBackup); // Or it could write nothing.
     writer.machine().pause();
     bystander.start();
     suspect.start();
@@ -172,9 +176,10 @@ class RolledBackDiskTest {
     suspect.machine().drive().restore(backup);
     suspect.start();
 
-    cluster.await(sent);
     cluster.runFor(WHILE);
     assertThat(suspect.timesQuarantined()).isOne();
+    bystander.start();
+    cluster.await(sent);
   }
 
   @Test
@@ -232,6 +237,7 @@ class RolledBackDiskTest {
     cluster.publish("arrivals", "a2");
     cluster.runFor(WHILE);
     backup = suspect.machine().drive().copy();
+    memoryAtBackup = suspect.machine().runDirectory().copy();
     cluster.publish("arrivals", "a3");
   }
 

@@ -99,7 +99,7 @@ class SealOnFullDisksTest {
     full.machine().kill();
     String large = "a" + Incompressible.text(300_000);
     cluster.publish(TOPIC, large);
-    cluster.brokers().forEach(broker -> broker.machine().cutPower());
+    cluster.brokers().forEach(broker -> broker.machine().kill());
 
     full.machine().drive().limitTo(full.machine().drive().usedBytes());
     full.start();

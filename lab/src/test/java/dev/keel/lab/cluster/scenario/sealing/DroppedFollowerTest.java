@@ -71,6 +71,7 @@ class DroppedFollowerTest {
     other.machine().wipe();
     writer.machine().drive().slowFlushesBy(Duration.ZERO);
     writer.start();
+    cluster.giveUp(other);
     cluster.runFor(Duration.ofSeconds(3));
 
     assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1", "a2");

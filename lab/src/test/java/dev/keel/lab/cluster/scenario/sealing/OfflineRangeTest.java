@@ -371,6 +371,7 @@ class OfflineRangeTest {
   @Reaches(Mark.REVIVAL_ENDS_A_SEGMENT)
   void aCursorFromAfterARevivalSkipsNothingAfterARestore() {
     Backup backup = Backup.of(cluster);
+    cluster.awaitStatus(status -> status.underReplicated() == 0);
     DoomedRange.rollUntil(
         cluster, topic, each -> !twoReplicasThatSpareTheRaftGroups(each).isEmpty());
     cluster.publish(topic, "a1");

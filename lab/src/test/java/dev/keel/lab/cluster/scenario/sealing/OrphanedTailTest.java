@@ -94,7 +94,7 @@ class OrphanedTailTest {
 
   @Test
   void theyAreKeptThoughTheSegmentWasSealedEmpty() {
-    OrphanedTail tail = sealOutByRollback("a2");
+    OrphanedTail tail = sealOutByRewind();
 
     assertThat(export(tail)).containsExactly("a2");
     cluster.await(cluster.admin().discardOrphans(tail));
@@ -104,7 +104,7 @@ class OrphanedTailTest {
   @Test
   void retentionSparesThem() {
     cluster.publish("arrivals", "a1");
-    OrphanedTail tail = sealOutByRollback("a2");
+    OrphanedTail tail = sealOutByRewind();
 
     cluster.await(cluster.admin().alterTopic("arrivals", OrphanedTailTest::withShortRetention));
     cluster.awaitAnswer(
@@ -322,11 +322,7 @@ class OrphanedTailTest {
 
   @Test
   void aDrainOfTheirHolderWaitsUntilTheyAreDiscarded() {
-    sealWithoutTheWriter("a2");
-    writer.start();
-    cluster.runUntil(() -> follower.timesQuarantined() == 1);
-    OrphanedTail tail =
-        cluster.awaitStatus(status -> !status.orphanedTails().isEmpty()).orphanedTails().getFirst();
+    OrphanedTail tail = sealOutByRewind();
     cluster.addBroker();
     cluster.awaitStatus(status -> status.view().map().serving().size() == 4);
     String holder = writer.toString();
@@ -411,7 +407,7 @@ class OrphanedTailTest {
 
   @Test
   void theyGoWithTheirTopic() {
-    sealOutByRollback("a2");
+    sealOutByRewind();
 
     cluster.await(cluster.admin().deleteTopic("arrivals"));
 
@@ -555,9 +551,23 @@ class OrphanedTailTest {
     writer.start();
     cluster.runFor(Duration.ofSeconds(30));
 
+    return onlyTail(values.length);
+  }
+
+  private OrphanedTail onlyTail(long records) {
     List<OrphanedTail> tails = status().orphanedTails();
-    assertThat(tails).extracting(OrphanedTail::records).containsExactly((long) values.length);
+    assertThat(tails).extracting(OrphanedTail::records).containsExactly(records);
     return tails.getFirst();
+  }
+
+  /** Here the holder stays in the cluster, with its copy. */
+  private OrphanedTail sealOutByRewind() {
+    sealWithoutTheWriter("a2");
+    writer.start();
+    cluster.runUntil(() -> follower.timesQuarantined() == 1);
+    cluster.awaitStatus(status -> status.underReplicated() == 0);
+    cluster.runFor(WHILE);
+    return onlyTail(1);
   }
 
   private static TopicSettings withShortRetention(TopicSettings settings) {
