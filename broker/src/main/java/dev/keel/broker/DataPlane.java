@@ -24,6 +24,7 @@ import dev.keel.broker.segment.LastRecordScan;
 import dev.keel.broker.segment.RecordCountScan;
 import dev.keel.broker.segment.ReplicaRequestHandler;
 import dev.keel.broker.segment.SegmentWriters;
+import dev.keel.broker.segment.TermJumpDetector;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Address;
@@ -31,6 +32,7 @@ import dev.keel.protocol.cluster.ClusterLineage;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
@@ -112,6 +114,7 @@ final class DataPlane implements RpcHandler {
   private final RpcServer server;
   private final AnnouncedLineage lineage;
   private final PeerWatcher watcher;
+  private final TermJumpDetector termJumps = new TermJumpDetector();
   private @Nullable ClusterView view;
   private int absences;
 
@@ -237,6 +240,12 @@ final class DataPlane implements RpcHandler {
     writers.update(next);
     damage.onRingKnown();
     auditor.update(next);
+    for (LeaderHint jumped : termJumps.newJumpsIn(next)) {
+      // As after a recovery, the vnode may have forgotten segments and groups.
+      writers.abandonOpenedBefore(jumped);
+      subscriptions.dropAllPermits();
+      auditor.repeatPass();
+    }
     if (next.inMinority()) {
       writers.abandonUnderReplicated();
       if (enforcer != null) {

@@ -133,6 +133,13 @@ public final class CopyAuditor {
     auditing.remove(segment);
   }
 
+  /** Audits all copies again, if this disk has been allowed to begin an audit. */
+  public void repeatPass() {
+    if (pass > 0) {
+      beginPass();
+    }
+  }
+
   private void beginPass() {
     passIncomplete = false;
     passEpoch = requireNonNull(map).isServing(context.self()) ? map.epoch() : 0;

@@ -9,6 +9,7 @@ import dev.keel.common.TopicSettings;
 import dev.keel.protocol.Invariant;
 import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
@@ -244,6 +245,10 @@ final class SegmentWriter implements SegmentTail {
     if (committed < end && quorum.isBlockedByFullDisks()) {
       abandon();
     }
+  }
+
+  Term openedIn() {
+    return descriptor.openedIn();
   }
 
   TopicName topic() {

@@ -8,6 +8,7 @@ import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.BrokerLiveness;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
@@ -228,6 +229,15 @@ public final class SegmentWriters implements ConnectionPool.Listener {
 
   public void abandonEvery() {
     abandonAll(writer -> true);
+  }
+
+  /** Abandons the segments whose opening the vnode may have lost, since its term has jumped. */
+  public void abandonOpenedBefore(LeaderHint jumped) {
+    Ring ring = context.router().ring();
+    abandonAll(
+        writer ->
+            jumped.term().hasJumpedSince(writer.openedIn())
+                && ring.ownerOf(writer.topic().value()).equals(jumped.vnode()));
   }
 
   /** Abandons the segments whose vnodes have since been recovered, and may not know them. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.GroupConsumer;
 import dev.keel.client.Start;
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.cluster.ClusterMap;
@@ -37,8 +38,10 @@ class LagAfterALateRollbackTest {
     takeBackCommittedRecords();
     cluster.publish(topic, "a3", "a4");
 
-    assertThat(cluster.awaitFailure(cluster.admin().describeGroup(GROUP)).message())
-        .contains(topic, "a restore of the brokers has taken back");
+    assertThat(cluster.await(cluster.admin().describeGroup(GROUP)).lag().records()).isEqualTo(2);
+    GroupConsumer next =
+        cluster.await(cluster.client().join(GROUP, List.of(topic), Start.EARLIEST));
+    assertThat(cluster.awaitFailure(next.poll(10, WHILE)).code()).isEqualTo(ErrorCode.POSSIBLE_GAP);
 
     cluster.await(cluster.admin().deleteTopic(topic));
     assertThat(cluster.await(cluster.admin().describeGroup(GROUP)).lag().records()).isZero();
@@ -60,6 +63,7 @@ class LagAfterALateRollbackTest {
         cluster.await(cluster.client().join(GROUP, List.of(topic), Start.EARLIEST));
     cluster.runFor(Duration.ofSeconds(1));
     cluster.await(member.commit(cluster.await(member.poll(10, WHILE)).cursor()));
+    cluster.await(member.leave());
     witnesses.forEach(broker -> broker.machine().kill());
     restored.machine().drive().restore(backup);
     restored.start();

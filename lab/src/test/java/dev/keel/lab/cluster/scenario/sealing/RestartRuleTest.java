@@ -2,21 +2,29 @@ package dev.keel.lab.cluster.scenario.sealing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.Producer;
 import dev.keel.client.Start;
 import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.common.Bytes;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.Mark;
+import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Tenure;
+import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.FollowerTenure;
+import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.protocol.wire.DataRequest.GetCopyEnd;
+import dev.keel.protocol.wire.DataRequest.ReadCopy;
+import dev.keel.protocol.wire.DataRequest.Replicate;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.TopicRequest.Roll;
 import dev.keel.protocol.wire.VnodeRequest.AdmitFollowers;
@@ -37,6 +45,8 @@ import org.junit.jupiter.api.Test;
  */
 class RestartRuleTest {
   private static final Duration WHILE = Duration.ofSeconds(6);
+
+  private static final Duration A_SORT = Duration.ofSeconds(15);
 
   private final SimCluster cluster = new SimCluster(new World(1), 12, 1, StorageSettings.DEFAULT);
   private final List<DiskId> raftHosts =
@@ -147,7 +157,7 @@ class RestartRuleTest {
   @Test
   void aRestoredFollowerIsAdmittedOnlyOnceItHasCaughtUp() {
     Drive.Copy backup = publishWhatOnlyTheWriterSeesTheFollowerFlush();
-    restoreFollower(backup);
+    restore(follower, backup);
     // The writer has seen the follower's watermark, and would have the disk quarantined.
     cluster.world().partition(List.of(writer.machine()), List.of(follower.machine()));
     awaitNewTenureOf(follower);
@@ -163,14 +173,14 @@ class RestartRuleTest {
   @Reaches(Mark.SEALED_COPIES_ARE_VERIFIED)
   void aSealedCopyThatARestoreTookIsRebuiltThoughNoRunningPeerSawItFlushed() {
     Drive.Copy backup = follower.machine().drive().copy();
-    hideFollowerFromAllBut(List.of(writer, leader));
+    hideFromAllBut(follower, List.of(writer, leader));
     cluster.publish(topic, "a1");
     cluster.await(peer.send(leader, new Roll(new TopicName(topic), segment.id())));
     cluster.runFor(Duration.ofMillis(200));
 
     writer.machine().kill();
     leader.machine().kill();
-    restoreFollower(backup);
+    restore(follower, backup);
 
     awaitCopy(follower, 1);
     assertThat(follower.timesQuarantined()).isZero();
@@ -189,6 +199,77 @@ class RestartRuleTest {
     assertThat(marks.contains(Mark.SEALED_COPIES_ARE_VERIFIED)).isFalse();
   }
 
+  @Test
+  void aFollowerThatHearsOfALaterTenureOfItsDiskGoesBeyondIt() {
+    var later = new Tenure(7L << Integer.SIZE);
+
+    var unused = peer.send(follower, new Replicate(List.of(), later));
+
+    cluster.awaitAnswer(
+        () -> peer.send(follower, new Replicate(List.of())),
+        reply -> reply.tenure().isAfter(later));
+  }
+
+  @Test
+  void aCopyThatIsDamagedBeyondRepairDoesNotHoldUpTheSealAfterAPowerCut() {
+    cluster.publish(topic, "a1");
+    cluster.runFor(A_SORT);
+    // Only the follower gets this batch, so nobody can repair it.
+    var lone = new Batch(1, 1, 0, new ProducerId(1), 1, Bytes.utf8("only here"));
+    cluster.await(
+        peer.send(
+            follower,
+            new Replicate(List.of(new Replicate.Append(segment.id(), 0, List.of(lone))))));
+    cluster.runFor(A_SORT);
+    List<SimBroker> replicas = List.of(writer, follower, bystander);
+    replicas.forEach(broker -> broker.machine().cutPower());
+    DamagedOrphanHolderTest.flipBitOf("only here", follower);
+    follower.start();
+    cluster.awaitAnswer(() -> peer.send(follower, new GetCopyEnd(segment.id())), any -> true);
+    cluster.awaitFailure(peer.send(follower, new ReadCopy(segment.id(), 1, 2, 1, true)));
+
+    writer.start();
+    bystander.start();
+
+    cluster.publish(topic, "a2");
+    assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a1", "a2");
+  }
+
+  @Test
+  void theWriterOfASegmentWhoseOpeningWasGivenUpStopsAndItsRecordsAreListed() {
+    ClusterMap map = cluster.await(cluster.admin().view()).map();
+    List<SimBroker> voters =
+        map.replicasOf(map.ring().ownerOf(topic)).stream()
+            .map(cluster::withDisk)
+            .filter(each -> !each.equals(leader))
+            .toList();
+    Producer producer = cluster.client().producer();
+    cluster.await(producer.send(topic, "a", "a1"));
+    voters.getLast().machine().kill();
+    Drive.Copy backup = voters.getFirst().machine().drive().copy();
+    hideFromAllBut(voters.getFirst(), List.of(leader));
+    DoomedRange.rollUntil(
+        cluster,
+        topic,
+        next ->
+            !next.id().equals(segment.id())
+                && Collections.disjoint(next.placement().replicas(), raftHosts));
+    cluster.await(producer.send(topic, "a", "a2"));
+    leader.machine().kill();
+    restore(voters.getFirst(), backup);
+    voters.getLast().start();
+
+    cluster.giveUp(leader);
+    cluster.runFor(WHILE);
+    cluster.await(producer.send(topic, "a", "a3"));
+
+    assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a1", "a3");
+    OrphanedTail tail =
+        cluster.awaitStatus(status -> !status.orphanedTails().isEmpty()).orphanedTails().getFirst();
+    assertThat(SimCluster.valuesOf(cluster.await(cluster.admin().readOrphans(tail, tail.from()))))
+        .containsExactly("a2");
+  }
+
   private void assertThatTheSealWaitsAndThenKeepsAll() {
     assertThat(active().id()).isEqualTo(segment.id());
     assertThat(follower.timesQuarantined()).isZero();
@@ -201,31 +282,32 @@ class RestartRuleTest {
     Drive.Copy backup = publishWhatOnlyTheWriterSeesTheFollowerFlush();
     writer.machine().kill();
     cluster.world().breakConnections(writer.machine(), bystander.machine());
-    restoreFollower(backup);
+    restore(follower, backup);
   }
 
   private Drive.Copy publishWhatOnlyTheWriterSeesTheFollowerFlush() {
     cluster.publish(topic, "a1");
     Drive.Copy backup = follower.machine().drive().copy();
-    hideFollowerFromAllBut(List.of(writer));
+    hideFromAllBut(follower, List.of(writer));
     cluster.world().cut(writer.machine(), bystander.machine());
     cluster.publish(topic, "a2");
     return backup;
   }
 
-  private void hideFollowerFromAllBut(List<SimBroker> witnesses) {
-    cluster.othersThan(follower).stream()
+  /** Any other broker that heard from it would later have its restored disk quarantined. */
+  private void hideFromAllBut(SimBroker hidden, List<SimBroker> witnesses) {
+    cluster.othersThan(hidden).stream()
         .filter(other -> !witnesses.contains(other))
-        .forEach(other -> cluster.world().cut(follower.machine(), other.machine()));
+        .forEach(other -> cluster.world().cut(hidden.machine(), other.machine()));
   }
 
-  private void restoreFollower(Drive.Copy backup) {
-    follower.machine().drive().restore(backup);
+  private void restore(SimBroker broker, Drive.Copy backup) {
+    broker.machine().drive().restore(backup);
     cluster
-        .othersThan(follower)
-        .forEach(other -> cluster.world().breakConnections(follower.machine(), other.machine()));
+        .othersThan(broker)
+        .forEach(other -> cluster.world().breakConnections(broker.machine(), other.machine()));
     cluster.world().heal();
-    follower.start();
+    broker.start();
   }
 
   private void holdAdmissionsFor(Duration delay) {
