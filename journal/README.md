@@ -25,8 +25,9 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## Raft and metadata
 
-- [Raft library](raft-library.md): MicroRaft, with patches.
-- [Hosting MicroRaft](hosting-microraft.md): all Raft groups share one loop and one journal, and messages wait for the fsync.
+- [Keel's own Raft core](own-raft-core.md): a pure core, in which a restored replica counts only once it is admitted.
+- [Raft library](raft-library.md): MicroRaft, with patches. Superseded.
+- [Hosting MicroRaft](hosting-microraft.md): all Raft groups share one loop and one journal, and messages wait for the fsync. Partly superseded.
 - [Sealed segments in pages](sealed-segment-pages.md): packed, immutable pages on the heap, which snapshots share.
 - [Moving replicas](moving-replicas.md): the root plans, and each Raft group reconfigures one replica at a time.
 - [Joint configurations](joint-configurations.md): why a change of voters is safe, and outlives the loss of a zone.

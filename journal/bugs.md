@@ -232,7 +232,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [227](bugs/227-dropped-read-ahead-livelock.md) | A crowd of members that polled with no wait never got another record | fixed |
 | [228](bugs/228-plain-throwables.md) | A handler that threw a plain `Throwable` hung its key | fixed |
 | [229](bugs/229-retention-taken-back.md) | After a late rollback that took back retention, the witness refuses a topic's new segments | **open** |
-| [230](bugs/230-map-taken-back.md) | The witness of a late rollback brings back a cluster map that the root has lost | **open** |
+| [230](bugs/230-map-taken-back.md) | The witness of a late rollback brings back a cluster map that the root has lost | fixed |
 | [231](bugs/231-given-up-batch-stored-twice.md) | A batch that is taken for given up could be stored twice | fixed |
 | [232](bugs/232-cut-soon-after-a-heal.md) | A broker that was cut off within seconds of a heal stalled produces for over 2 s | fixed |
 | [234](bugs/234-revocation-beside-a-starting-peer.md) | A revoked token was accepted while the only peer that knew was still starting | fixed |
@@ -248,7 +248,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [245](bugs/245-resend-cut-differently.md) | A resend in other batches stopped an idempotent Sarama producer, or was stored twice | fixed |
 | [246](bugs/246-second-recovery-below-cursors.md) | A vnode's second recovery could go on below live cursors | fixed |
 | [247](bugs/247-snapshot-of-the-other-history.md) | The witness of a late rollback acknowledges a snapshot of the other history, and its group stops | fixed |
-| [248](bugs/248-move-taken-back.md) | After a late rollback that took back a replica's move, a vnode stays under-replicated or has no leader | **open** |
+| [248](bugs/248-move-taken-back.md) | After a late rollback that took back a replica's move, a vnode stays under-replicated or has no leader | fixed |
 | [249](bugs/249-mtu-black-hole.md) | One broker whose link dropped full-size packets stalled most topics for as long as that lasted | fixed |
 | [250](bugs/250-cold-gateway.md) | A producer that failed over to a gateway that had served nobody waited over 2 s | fixed |
 | [251](bugs/251-skips-outside-every-budget.md) | Groups' skips were outside every budget | fixed |

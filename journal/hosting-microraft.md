@@ -1,5 +1,7 @@
 # Hosting MicroRaft on one loop
 
+What concerns MicroRaft itself is superseded by [Keel's own Raft core](own-raft-core.md).
+
 **Problem.** MicroRaft expects a thread, a blocking disk and a real clock for each group. Keel has one loop for all groups,
 which may never block, and every delivery waits on a ReadIndex round. The design is in 9b2dbd1. Durations below are
 simulated, with 1 ms between brokers, 65 groups and 30 seeds, unless they say otherwise.

@@ -1,5 +1,7 @@
 # Voters change through a joint configuration
 
+The design stands. Its code is now in [Keel's own Raft core](own-raft-core.md), and not in patches.
+
 **Problem.** One voter at a time, a swap passes through four voters, two of them in one zone, or through two. The root passed through four on its way between three
 and five. One zone's loss, or one disk's, could end a group for good (bugs 37, 38 and 42).
 

@@ -1,5 +1,7 @@
 # Raft is MicroRaft, with patches
 
+Superseded by [Keel's own Raft core](own-raft-core.md).
+
 **Problem.** A broker hosts 65 to 200 Raft groups on one loop and one journal, and the same code must run from a seed.
 
 **Options.** Three libraries were tried before this repository began: three processes of 128 groups, real flushes, two or

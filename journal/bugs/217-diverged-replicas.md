@@ -1,5 +1,7 @@
 # 217. After a late rollback was caught, a vnode's replicas stayed diverged, and new records were lost
 
+**Now prevented** by [the restart rule](../own-raft-core.md): the group waits for the witness, and no second history begins. `ForkedHistoryTest` expects the wait, and then every record. What follows describes the earlier repair, which is gone.
+
 **Showed:** records that were acknowledged up to 109 s after the restored disk had been set aside were missing from later reads. Which records a topic had changed with its vnode's leader, and one group stayed under-replicated.
 On the simulator a leader also crashed, or none was elected.
 

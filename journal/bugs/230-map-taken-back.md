@@ -1,5 +1,7 @@
 # 230. The witness of a late rollback brings back a cluster map that the root has lost
 
+**Now prevented** by [the restart rule](../own-raft-core.md): the group waits for the witness, and no second history begins. `SplitTakenBackTest` expects the wait, and then the split. What follows describes the earlier repair, which is gone.
+
 **Showed:** on the simulator, a [late rollback](109-rollback-without-a-witness.md) took back a vnode's split. After the witness had returned, the restored broker's new disk never joined, and records that had been acknowledged while the witness was away were missing.
 
 **Found by:** a developer, while fixing 217.
@@ -16,10 +18,10 @@
 
 To set the witness's directory aside was considered. With three brokers that leaves one replica of each group, since the restored disk goes too, and it would hide the witness's orphaned tails.
 
-**Open:** a child cannot be put back if an operator has split another vnode in the second history, which gives out the same id. The child's topics and groups then have no leader. No fix was built: the Raft logs on the witnesses bear that id, so the root would have to skip ids as it does epochs, and an era has only 10,000.
+**Left open then:** a child cannot be put back if an operator has split another vnode in the second history, which gives out the same id. The child's topics and groups then have no leader. No fix was built: the Raft logs on the witnesses bear that id, so the root would have to skip ids as it does epochs, and an era has only 10,000.
 To avoid it, split no vnode after a restore until every broker is back.
 
-**Test:** `AfterALateRollbackTest` and `SplitTakenBackTest`, whose `orThoughAnotherSplitHasTakenItsChildsId` is expected to fail.
+**Test:** `AfterALateRollbackTest` and `SplitTakenBackTest`, whose `orThoughAnotherSplitHasTakenItsChildsId` was expected to fail.
 
 **Cost:** a start while another replica of the root is down changes the map once, and epochs can be large. None are skipped beyond 2^31 in an era. The log of a child that was taken back stays on the witness's disk until its id is used again.
 Format: a field each in the map and in the snapshots of the root and of a vnode, and a command. Protocol: one request.

@@ -1,5 +1,7 @@
 # 237. After a crash loop, a recovery could make a group's term fall
 
+Terms [now have 64 bits](../own-raft-core.md), and a start skips none. So the blocks of terms below, and their limit on recoveries, are gone.
+
 **Showed:** on three real brokers, one was down while another started 100 times without its cache file. Joins then got term 1,200,732. After the first had been recovered from, they got 1,048,578. The generation rose, and no record or commit was wrong.
 
 **Found by:** a tester of the fix of 217.

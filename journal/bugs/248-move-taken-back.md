@@ -1,5 +1,7 @@
 # 248. After a late rollback that took back a replica's move, a vnode stays under-replicated or has no leader
 
+**Now prevented** by [the restart rule](../own-raft-core.md): the group waits for the witness, and no second history begins. `MoveTakenBackTest` and `RandomMoveTakenBackTest` expect the move to stay. If a second disk of the group is lost too, the group is recovered as usual. What follows describes the earlier repair, which is gone.
+
 **Showed:** on the simulator, with five brokers. Two were lost and their replicas moved. Then two others died, and the fifth was [restored from before that](109-rollback-without-a-witness.md) as the first two returned.
 With all five up again, 19 of 21 runs did not recover before the fix of [230](230-map-taken-back.md), and 10 after it.
 
@@ -16,9 +18,9 @@ Each step is an ordinary change of voters by the group's own majority, so a wron
 
 A prototype had put the lost move back into the map. It was left out, since the newcomer has by then deleted its log, and would vote again as the same incarnation.
 
-**Open:** the repair needs a leader. A vnode that loses one of its two sound voters for good before the repair has none, and by the map it still has a majority, so no recovery is offered. That is allowed only once a second of the map's replicas is lost.
+**Left open then:** the repair needs a leader. A vnode that loses one of its two sound voters for good before the repair has none, and by the map it still has a majority, so no recovery is offered. That is allowed only once a second of the map's replicas is lost.
 No fix was built: the root would have to recover a vnode on one voter's word, while most of its replicas are up.
 
-**Test:** `MoveTakenBackTest` and `RandomMoveTakenBackTest`. `itIsServedOrCanBeRecoveredThoughOneWitnessNeverReturns` is expected to fail.
+**Test:** `MoveTakenBackTest` and `RandomMoveTakenBackTest`. `itIsServedOrCanBeRecoveredThoughOneWitnessNeverReturns` was expected to fail.
 
 **Cost:** a broker looks at each vnode that it leads every 2 s, and sends nothing unless it differs. Protocol: one request.
