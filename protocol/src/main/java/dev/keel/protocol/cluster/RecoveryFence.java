@@ -17,20 +17,14 @@ public record RecoveryFence(int count, List<DiskId> disks) {
   /** No counter of a vnode rises by 2^40 in its life. */
   public static final long COUNTER_SPAN = 1L << 40;
 
-  /**
-   * How far counters jump after a given-up disk may have cost entries: more than they rise between
-   * two such jumps.
-   */
-  public static final long COUNTER_SKIP = COUNTER_SPAN / 128;
-
   /** Where segment numbers, versions and generations go on. All that were used before are lower. */
   public long floor() {
     return count * COUNTER_SPAN;
   }
 
-  /** Whether an operator may have accepted a loss between two values of one counter. */
+  /** Whether a recovery came between two values of one counter. */
   public static boolean hasJumped(long from, long to) {
-    return to / COUNTER_SKIP > from / COUNTER_SKIP;
+    return to / COUNTER_SPAN > from / COUNTER_SPAN;
   }
 
   public RecoveryFence next(List<DiskId> lost) {

@@ -39,6 +39,7 @@ final class ClusterSweep {
   private final BooleanSupplier resigned;
   private final List<DiskId> serving;
   private final List<DiskId> absent;
+  private final List<DiskId> lostReplicas;
 
   ClusterSweep(TopicContext context, long lastHash, Term lastTerm, BooleanSupplier resigned) {
     ClusterMap map = context.map();
@@ -49,8 +50,9 @@ final class ClusterSweep {
     this.lastTerm = lastTerm;
     this.resigned = resigned;
     this.serving = map.serving().stream().map(Broker::disk).toList();
+    this.lostReplicas = vnode.fence().disks();
     this.absent =
-        Stream.concat(map.lost().stream(), vnode.fence().disks().stream())
+        Stream.concat(map.lost().stream(), lostReplicas.stream())
             .filter(disk -> !map.isServing(disk))
             .distinct()
             .toList();
@@ -77,7 +79,7 @@ final class ClusterSweep {
             topic,
             Set.copyOf(serving),
             absent,
-            SurvivorHistory.of(context.topics(), topic, lastTerm));
+            SurvivorHistory.of(context.topics(), topic, lastTerm, lostReplicas));
     Gather.<DiskId, Done>all(
         serving,
         (broker, fenced) -> fence(broker, new SegmentId(topic, 0), copies, fenced),

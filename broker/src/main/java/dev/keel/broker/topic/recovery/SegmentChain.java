@@ -304,6 +304,12 @@ final class SegmentChain {
     boolean mayBeRepaired = found != null && !found.reachingBeyond(sealed.end() - 1).isEmpty();
     if (!mayBeRepaired && sealed.replicas().stream().allMatch(copies::wasAsked)) {
       result.add(new Finding.Cut(sealed.id(), found == null ? 0 : found.endOn(1)));
+    } else if (found != null
+        && mayBeRepaired
+        && found.auditedEnd() < sealed.end()
+        && copies.mayHaveBeenCut(sealed)) {
+      // The rest may have been given up, and republished from a tail.
+      result.add(new Finding.Cut(sealed.id(), found.auditedEnd()));
     }
     return result;
   }

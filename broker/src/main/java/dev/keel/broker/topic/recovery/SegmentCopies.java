@@ -26,6 +26,7 @@ final class SegmentCopies {
 
   private SegmentDescriptor descriptor;
   private long sealedEnd;
+  private long auditedEnd;
   private long tailFrom = Long.MAX_VALUE;
   private List<DiskId> unfenced = List.of();
   private List<DiskId> lastFollowers = List.of();
@@ -34,7 +35,7 @@ final class SegmentCopies {
     this.descriptor = descriptor;
   }
 
-  void add(DiskId holder, FenceTopic.Copy copy) {
+  void add(DiskId holder, FenceTopic.Copy copy, boolean audited) {
     if (copy.descriptor().settingsVersion() > descriptor.settingsVersion()) {
       descriptor = copy.descriptor();
     }
@@ -42,6 +43,9 @@ final class SegmentCopies {
     TailMark tail = copy.descriptor().tail();
     long marked = tail == null ? Long.MAX_VALUE : Math.max(segment().start(), tail.from());
     tailFrom = Math.min(tailFrom, marked);
+    if (audited) {
+      auditedEnd = Math.max(auditedEnd, Math.min(copy.held(), marked));
+    }
     if (copy.unfenced()) {
       unfenced = Stream.concat(unfenced.stream(), Stream.of(holder)).toList();
     }
@@ -102,6 +106,11 @@ final class SegmentCopies {
     return copies.stream()
         .map(copy -> Math.min(copy.intact().end(), copy.tailFrom()))
         .reduce(segment().start(), Math::max);
+  }
+
+  /** How far the copies reach unmarked, of holders that have been audited since any loss. */
+  long auditedEnd() {
+    return auditedEnd;
   }
 
   /** A seal at {@code end} must complete these copies again, which removes their marks. */

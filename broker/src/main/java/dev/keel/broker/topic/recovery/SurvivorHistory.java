@@ -2,10 +2,12 @@ package dev.keel.broker.topic.recovery;
 
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicStateMachine;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.SegmentDescriptor;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,14 +16,18 @@ import org.jspecify.annotations.Nullable;
  * of its last one. Any news in a descriptor of an earlier term is of another history.
  *
  * @param topic null if the survivor lacks it
+ * @param lostReplicas those that the vnode's recoveries have given up
  */
-record SurvivorHistory(@Nullable Topic topic, Term lastTerm) {
-  static final SurvivorHistory NONE = new SurvivorHistory(null, Term.NONE);
+record SurvivorHistory(@Nullable Topic topic, Term lastTerm, List<DiskId> lostReplicas) {
+  static final SurvivorHistory NONE = new SurvivorHistory(null, Term.NONE, List.of());
 
   /** A topic with no ranges has only been declared, by an earlier attempt at this recovery. */
-  static SurvivorHistory of(TopicStateMachine topics, TopicId id, Term lastTerm) {
+  static SurvivorHistory of(
+      TopicStateMachine topics, TopicId id, Term lastTerm, List<DiskId> lostReplicas) {
     Topic topic = topics.find(id);
-    return topic == null || topic.ranges().isEmpty() ? NONE : new SurvivorHistory(topic, lastTerm);
+    return topic == null || topic.ranges().isEmpty()
+        ? NONE
+        : new SurvivorHistory(topic, lastTerm, lostReplicas);
   }
 
   boolean isLaterThan(SegmentDescriptor descriptor) {
@@ -35,6 +41,13 @@ record SurvivorHistory(@Nullable Topic topic, Term lastTerm) {
 
   long nextNumber() {
     return topic == null ? 0 : topic.nextNumber();
+  }
+
+  /**
+   * A revival that the survivor lacks needed both other replicas, while all the holders were lost.
+   */
+  boolean mayHaveMissedLossOf(List<DiskId> holders) {
+    return lostReplicas.stream().filter(disk -> !holders.contains(disk)).count() >= 2;
   }
 
   boolean has(SegmentId segment) {

@@ -1,5 +1,6 @@
 package dev.keel.broker.topic.recovery;
 
+import dev.keel.broker.topic.state.SealedSegment;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.DiskId;
@@ -72,7 +73,7 @@ final class TopicCopies {
         // lists them as an orphaned tail.
         highestPosition = Math.max(highestPosition, Math.max(segment.start(), copy.held()));
       } else {
-        add(holder, copy);
+        add(holder, copy, !page.unaudited());
       }
     }
     deleted.addAll(page.deleted());
@@ -84,7 +85,7 @@ final class TopicCopies {
     }
   }
 
-  private void add(DiskId holder, FenceTopic.Copy copy) {
+  private void add(DiskId holder, FenceTopic.Copy copy, boolean audited) {
     SegmentDescriptor descriptor = copy.descriptor();
     Segment segment = descriptor.segment();
     if (copy.held() > 0) {
@@ -96,14 +97,14 @@ final class TopicCopies {
 
       takenBack
           .computeIfAbsent(segment.id().number(), unused -> new SegmentCopies(descriptor))
-          .add(holder, copy);
+          .add(holder, copy, audited);
       // It stays an orphaned tail, whose positions readers have seen.
       highestPosition = Math.max(highestPosition, Math.max(segment.start(), copy.held()));
       return;
     }
     SegmentCopies found =
         segments.computeIfAbsent(segment.id().number(), unused -> new SegmentCopies(descriptor));
-    found.add(holder, copy);
+    found.add(holder, copy, audited);
 
     if (descriptor.openedIn().isAfter(lastOpenedIn)) {
       lastOpenedIn = descriptor.openedIn();
@@ -145,26 +146,33 @@ final class TopicCopies {
     return asked.contains(disk);
   }
 
+  /** Whether a revival may have cut this segment, unknown to the survivor. */
+  boolean mayHaveBeenCut(SealedSegment sealed) {
+    return survivor.mayHaveMissedLossOf(sealed.replicas());
+  }
+
   List<DiskId> absent() {
     return absent;
   }
 
   /**
    * A broker deletes only on a committed entry, so the word of one is enough. But an operator may
-   * since have given that entry up. So a segment with records is kept if the numbers have jumped
-   * since, or no copy shows the segments that the expiry left. Retention deletes it again if it is
-   * due.
+   * since have given that entry up. So a segment with records is kept if a loss may have been
+   * accepted since, or no copy shows the segments that the expiry left. Retention deletes it again
+   * if it is due.
    */
   boolean wasDeleted(long segment) {
     SegmentCopies found = segments.get(segment);
     boolean hasRecords = found != null && found.hasRecords();
     return (segment < lowestKept || deleted.contains(segment))
         && !(hasRecords
-            && (hasJumpedSince(Math.max(segment, lowestKept)) || segments.lastKey() < lowestKept));
+            && (mayPrecedeALoss(Math.max(segment, lowestKept)) || segments.lastKey() < lowestKept));
   }
 
-  private boolean hasJumpedSince(long number) {
-    return RecoveryFence.hasJumped(number, Math.max(segments.lastKey(), survivor.nextNumber()));
+  private boolean mayPrecedeALoss(long number) {
+    return !possibleGaps.isEmpty()
+        || !takenBack.isEmpty()
+        || RecoveryFence.hasJumped(number, Math.max(segments.lastKey(), survivor.nextNumber()));
   }
 
   /** Not if the topic went on in a later term: an operator has given the deletion up. */

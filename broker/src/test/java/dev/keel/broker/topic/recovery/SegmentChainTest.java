@@ -53,7 +53,7 @@ class SegmentChainTest {
       new Placement(DISKS.getFirst(), new Boot(1), DISKS.subList(1, 3));
 
   private final TopicStateMachine topics = new TopicStateMachine(MetadataSettings.DEFAULT);
-  private final TopicCopies copies =
+  private TopicCopies copies =
       new TopicCopies(ID, Set.copyOf(DISKS), List.of(), SurvivorHistory.NONE);
 
   private Term term = Term.NONE;
@@ -155,6 +155,24 @@ class SegmentChainTest {
     found(2, 10, before(1, 0, 10), 11, 11);
 
     assertRebuiltAs(tuple(2L, 11L));
+  }
+
+  @Test
+  void aTailStaysOneThoughTheSurvivorNeverHeardOfItsGap() {
+    sealAt(10);
+    DISKS.forEach(this::finishTasksOf);
+    copies =
+        new TopicCopies(
+            ID,
+            Set.copyOf(DISKS),
+            List.of(),
+            SurvivorHistory.of(topics, ID, Term.NONE, List.of(new DiskId(8), new DiskId(9))));
+    foundFirst(DISKS.getFirst(), null, true);
+    foundMarked(DISKS.get(1), 0);
+    found(2, 10, before(1, 0, 10), 11, 11);
+
+    assertRebuiltAs(tuple(2L, 11L));
+    assertThat(topics.tails().all()).extracting(PossibleTail::holder).containsAll(DISKS);
   }
 
   @ParameterizedTest(name = "at {0}")
