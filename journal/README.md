@@ -75,6 +75,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Flush watermark](flush-watermark.md): a separate file shows that the journal has lost its tail.
 - [Rollback detection](rollback-detection.md): peers hold a disk's flush watermark, and are asked at its start.
 - [Orphaned tails](orphaned-tails.md): records beyond a sealed end are kept and reported.
+- [Cluster ids](cluster-ids.md): a declared restore, or a recovery without half of the disks, makes a new cluster.
 - [Surplus copies](surplus-copies.md): a broker discards a copy only after every vnode has said that it is not needed.
 
 ## Failure detection and failover

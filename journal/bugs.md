@@ -289,7 +289,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [287](bugs/287-padding-congests-a-narrow-link.md) | The padding of pings stalled brokers on very narrow links | fixed |
 | [288](bugs/288-recovery-loops-on-a-large-namesake.md) | A recovery began again for ever if a taken-back namesake had very many segments | fixed |
 | [289](bugs/289-missed-brokers-use-the-copies.md) | Brokers that a restore never stopped took the copies for their peers | fixed |
-| [290](bugs/290-replaced-majority.md) | A majority that was to be off can acknowledge records that are lost | **open** |
+| [290](bugs/290-replaced-majority.md) | A majority that was to be off can acknowledge records that are lost | contained; the rest has no fix |
 | [291](bugs/291-restarts-use-up-the-reserve.md) | On disks that something else keeps full, restarts use up the reserve | **open** |
 | [292](bugs/292-missing-right-taken-for-an-outage.md) | Under a token without `describe:cluster`, the status reported a false outage | fixed |
 | [293](bugs/293-kafkajs-reports-records-it-never-sent.md) | KafkaJS reported records as stored that it had never sent | fixed |
@@ -303,7 +303,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [301](bugs/301-tiny-kafka-records-called-too-large.md) | Kafka's listener failed tiny records for good as too large | fixed |
 | [302](bugs/302-put-of-a-new-topic-gets-404.md) | The deletions of other topics starved a creation, and HTTP then said "create it first" | fixed |
 | [303](bugs/303-recovery-repeats-a-taken-back-deletion.md) | A vnode's recovery deletes a live topic, by a deletion that a late rollback had taken back | fixed |
-| [304](bugs/304-recovery-repeats-a-taken-back-expiry.md) | A vnode's recovery drops live records, by an expiry that a late rollback had taken back | **open** |
+| [304](bugs/304-recovery-repeats-a-taken-back-expiry.md) | A vnode's recovery drops live records, by an expiry that a late rollback had taken back | fixed |
 | [305](bugs/305-one-rebalance-deposes-leaders.md) | One join to a large group stalled the control loops, and deposed leaders | fixed |
 | [306](bugs/306-old-volumes-outvote-a-recovery.md) | Lost volumes that returned after a recovery became the cluster again | fixed |
 | [307](bugs/307-republish-after-the-resends-expired.md) | `orphans republish` stored a resent record again, once retention had deleted the resend | fixed |
@@ -311,7 +311,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [309](bugs/309-deletion-tells-possible-gap.md) | The deletion of a topic with an offline range told its readers `POSSIBLE_GAP` | fixed |
 | [310](bugs/310-resend-after-turning-tokens-on.md) | A named producer's resend was stored twice across the restart that turns tokens on | fixed |
 | [311](bugs/311-group-of-many-topics-deposes-leaders.md) | A group that read 10,000 topics stalled the control loops, and took no more members | fixed |
-| [312](bugs/312-survivor-missed-the-rollback.md) | A recovery from a witness that never heard of its rollback keeps the history that was taken back | **open** |
+| [312](bugs/312-survivor-missed-the-rollback.md) | A recovery from a witness that never heard of its rollback keeps the history that was taken back | fixed |
 | [313](bugs/313-upgrade-loses-topics.md) | The fix of 302 made an upgrade from an earlier build lose topics | fixed |
 | [314](bugs/314-frozen-member-keeps-keys-under-quota.md) | The fix of 296 let a frozen member under a quota keep its keys for up to 60 s | fixed |
 | [315](bugs/315-kafkajs-sendbatch-refused-for-minutes.md) | After one killed broker, an idempotent KafkaJS `sendBatch` was refused for minutes | fixed |
@@ -319,24 +319,25 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [317](bugs/317-kafkajs-sendbatch-stored-twice.md) | After a reset connection, an idempotent KafkaJS `sendBatch` can be stored twice | **open** |
 | [318](bugs/318-copy-takes-a-missed-brokers-map.md) | A copy took the map of a missed broker that was never stopped | fixed |
 | [319](bugs/319-lag-of-zero-on-a-failure.md) | A group that could not read was said to have a lag of exactly 0 | fixed |
-| [320](bugs/320-resend-in-another-tail.md) | `orphans republish` stores a record twice if its resend is in another orphaned tail | **open** |
+| [320](bugs/320-resend-in-another-tail.md) | `orphans republish` stores a record twice if its resend is in another orphaned tail | fixed |
 | [321](bugs/321-certs-signs-as-the-wrong-ca.md) | `keel certs` replaced a broker's files with a certificate that no CA had signed | fixed |
 | [322](bugs/322-mixed-group-deposes-leaders.md) | The first fix of 305 stalled the control loops for a group whose members read different topics | fixed |
 | [323](bugs/323-recovery-puts-a-republished-tail-back.md) | A recovery with no survivor puts a republished tail back into its topic | fixed |
 | [324](bugs/324-java-2-0-stranded-by-a-dead-seed.md) | Kafka's Java producer 2.0 was stranded when its leader and its only seed were dead | fixed |
-| [326](bugs/326-recovery-believes-higher-taken-back-terms.md) | A recovery believes a history that was taken back, if that has the higher terms | **open** |
+| [326](bugs/326-recovery-believes-higher-taken-back-terms.md) | A recovery believes a history that was taken back, if that has the higher terms | fixed |
 | [327](bugs/327-kafkajs-mislabels-its-leader.md) | KafkaJS can mislabel its connection to the leader, and then fails every send | **open** |
-| [328](bugs/328-unmarked-copy-of-a-republished-tail.md) | A recovery puts a republished tail back, from a copy that no audit has marked | **open** |
+| [328](bugs/328-unmarked-copy-of-a-republished-tail.md) | A recovery puts a republished tail back, from a copy that no audit has marked | fixed |
 | [329](bugs/329-tunnel-hides-a-frozen-broker.md) | A tunnel's relay hid a frozen broker from a gateway | fixed |
-| [330](bugs/330-snapshot-of-a-broker-that-was-down.md) | A snapshot of a broker that was down takes the map of brokers that a restore missed | **open** |
+| [330](bugs/330-snapshot-of-a-broker-that-was-down.md) | A snapshot of a broker that was down takes the map of brokers that a restore missed | contained; the rest has no fix |
 | [331](bugs/331-stall-during-start-crashes-the-broker.md) | A broker that was starved or paused while it started died with a `NullPointerException` | fixed |
 | [332](bugs/332-short-wait-starves-under-a-shared-quota.md) | The fix of 314 starved a gRPC member with a short wait, under a shared quota | fixed |
 | [333](bugs/333-throttled-delivery-has-no-cursor.md) | The fix of 314 gave a member's first throttled delivery no cursor | fixed |
 | [334](bugs/334-kafkajs-still-stops-when-listeners-are-added.md) | After the fix of 316, adding listeners still stopped busy KafkaJS producers | fixed |
 | [335](bugs/335-stand-ins-stop-when-lost-machines-boot.md) | The fix of 318 stopped the true brokers when lost machines booted first | fixed |
-| [336](bugs/336-moved-broker-gets-no-map.md) | The fix of 318 kept the map from a moved broker, so one lost disk stopped the cluster | **open** |
+| [336](bugs/336-moved-broker-gets-no-map.md) | The fix of 318 kept the map from a moved broker, so one lost disk stopped the cluster | fixed |
 | [337](bugs/337-deleted-topic-returns-at-a-second-recovery.md) | After the fix of 326, a deleted topic could return at a second recovery | fixed |
 | [338](bugs/338-copy-takes-the-map-of-a-missed-half.md) | The fix of 336 let a restored copy take the map of a missed half | fixed |
+| [365](bugs/365-second-recovery-revives-a-given-up-history.md) | A second recovery took up parts of the history that the first had given up | fixed |
 | [400](bugs/400-stopped-group-has-no-lag.md) | A group that missing records had stopped had a lag of 0 | fixed |
 | [401](bugs/401-lag-of-a-hot-key.md) | The lag of a hot key was an eighth of the truth | fixed |
 | [402](bugs/402-abandoned-groups-hide-a-stalled-one.md) | Abandoned groups hid a stalled one from the alerts | fixed |

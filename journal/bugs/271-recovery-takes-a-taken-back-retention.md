@@ -10,6 +10,6 @@
 
 A recovery whose survivor lacks the topic, or that has no survivor, is [273](273-two-histories-and-no-survivor.md).
 
-**Test:** `RecoveryAfterALateRollbackTest.aRetentionThatWasTakenBackStaysSo`.
+**Test:** `SecondRecoveryTest.aRetentionThatWasGivenUpStaysSo`.
 
 **Cost:** Format: a term in a descriptor and in a vnode's snapshot. Protocol: one in `StoreSettings`.

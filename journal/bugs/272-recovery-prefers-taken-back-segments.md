@@ -10,6 +10,6 @@
 
 With no survivor, or once an earlier attempt has reopened the topic, [the copies and their marks decide](273-two-histories-and-no-survivor.md).
 
-**Test:** `RecoveryAfterALateRollbackTest.aSegmentThatWasTakenBackStaysAnOrphanedTailThoughItHasTheHighestNumber`.
+**Test:** `SecondRecoveryTest.segmentsThatWereGivenUpStayOrphanedTails`.
 
 **Cost:** that of 271.

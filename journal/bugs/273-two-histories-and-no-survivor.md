@@ -15,6 +15,6 @@ It replaces settings that the topic has never had, and stores a `TailMark` where
 If the witness returns too late for that audit, and no segment of the second history survives, the first history is all that is left, and it is rebuilt. Its records were acknowledged, and [its retention is paused](255-recovery-brings-back-an-old-retention.md).
 A survivor that is itself of the first history is [312](312-survivor-missed-the-rollback.md).
 
-**Test:** `TwoHistoriesAndNoSurvivorTest`, and two cases of rollbacks in `SegmentChainTest`.
+**Test:** `SecondRecoveryTest`, and `SegmentChainTest.segmentsThatAnOperatorGaveUpAreTails`.
 
 **Cost:** two more passes over a topic's segments in a recovery. An audit also asks about descriptors that have no records. Format: a term and a mark in a descriptor, and a term for each topic and range in a vnode's snapshot. Protocol: those, and each topic's settings, in `FindNeededCopies`.

@@ -8,6 +8,6 @@
 
 **Fix:** when that position is refused, the search begins at the topic's oldest record (`ResentRecordSearch`). It passes over each producer's records from before the tail, which may have equal contents, and counts its span from the first record that is later than the tail.
 
-**Test:** `TakenBackCopiesTest.theResendsOfATailThatBeganAfterARestartAreFound`.
+**Test:** `ResendsAfterARecoveryTest`.
 
 **Cost:** for such a tail, the brokers read all the retained records of its ranges.

@@ -10,6 +10,6 @@
 
 Where the survivor cannot tell, or there is none, the namesake with the later term prevails, as in Raft, and then the one with the higher version. Every other is listed as orphaned tails. Only one that was certainly deleted loses its copies, so a wrong choice loses no record.
 
-**Test:** `TakenBackCopiesTest.aNamesakeThatIsNotYetListedDisplacesNoTopicInARecovery`, and `WitnessReturnsForARecoveryTest.aNamesakeThatWasTakenBackIsListed`.
+**Test:** `SecondRecoveryTest.aTopicThatWasGivenUpDisplacesNoNamesake`.
 
 **Cost:** a stray copy of a deleted topic may be listed too, if a later topic has its name. Format: one more step of a recovery.

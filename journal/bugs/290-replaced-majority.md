@@ -9,7 +9,10 @@ But that was with the stand-ins running. Without those they went on for good, ev
 **Cause:** they are a quorum of the roster that they last knew, and hold a majority of the segment and of its vnode. So every check that they make is answered among themselves.
 Brokers that [a restore misses](289-missed-brokers-use-the-copies.md) are in the same place, if they are a majority of their roster. So are lost volumes that are started again while every survivor is down or cut off: that needs no suspension.
 
-**Open:** no fix exists. Take two runs in which a majority is suspended with its clocks, and wakes cut off from the rest. In one the operator has done nothing, and in the other has replaced it.
+**Fix, as far as one exists:** such a recovery gives the cluster [a new id](../cluster-ids.md), and so does a declared restore. No client that has seen the new id is served under the old one. What the old majority acknowledges is readable there.
+Once it meets the recovered cluster, all of that is listed as orphaned tails, whole topics too, and can be republished.
+
+**Limit:** it still acknowledges records for a client that has only ever reached it. That needs an operator's false word that those brokers are off, and has no fix. Take two runs in which a majority is suspended with its clocks, and wakes cut off from the rest. In one the operator has done nothing, and in the other has replaced it.
 
 1. The majority has the same memory, disks and clocks in both, and gets the same messages. So it does the same in both.
 2. In the first run it must acknowledge, since one broker's being cut off may not stop the others.
@@ -19,8 +22,6 @@ Without a cut the same holds until a message from the rest arrives, since any me
 Only two things would break the argument. One is to refuse the recovery of a lost majority, which turns the loss of two disks of three into the loss of the cluster. The other is a witness outside the brokers, on the path of every record.
 So the operator must see to it that those brokers are off, as the commands and the guide say.
 
-Once they are back in the cluster, such records are listed as an orphaned tail, and can be republished. If the recovery lost their whole topic, the copies are kept but not listed.
+**Test:** `ReplacedMajorityTest` has both runs, and `ClusterIdAtARecoveryTest` the recovery of a vnode.
 
-**Test:** `ReplacedMajorityTest` has both runs. `ifSomebodyHasTheyAcknowledgeNothingThatIsLost` is expected to fail.
-
-**Cost:** none.
+**Cost:** brokers and clients connect anew when the id changes, and members join again.

@@ -9,6 +9,6 @@
 **Fix:** what a broker keeps of a deleted topic has the term of the deletion (`DeleteCopy.ofTopic`). A recovery ignores it if the topic has a segment of a later term, or the survivor has the topic and a command of a later term.
 A deletion that has the higher term is [326](326-recovery-believes-higher-taken-back-terms.md).
 
-**Test:** `WitnessReturnsForARecoveryTest.aDeletionThatWasTakenBackDeletesNothing`.
+**Test:** `SecondRecoveryTest.aDeletionThatWasGivenUpDeletesNothing`.
 
 **Cost:** none. The term is within a number that was stored already.

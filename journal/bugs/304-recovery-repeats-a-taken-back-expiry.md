@@ -6,13 +6,9 @@
 
 **Cause:** a recovery took any one broker's word that all segments below a number had expired. As in [229](229-retention-taken-back.md), the live history's numbers can lie below it.
 
-**Fix:** if a topic's copies show two histories, a recovery keeps each segment that still has records (`TopicCopies.wasDeleted`). Retention deletes it again if it is due.
+**Fix:** under the restart rule a restored disk takes nothing back. An operator still can, by a recovery or `give-up`, but the numbers then jump, so the expiry covers no later segment.
+It may cover earlier ones that the operator's recovery brought back. So after any sign of such a loss, a segment that still has records is kept (`TopicCopies.wasDeleted`). Retention deletes it again if it is due.
 
-It does so too if no copy has a number as high as that limit, as when the brokers with the first history's last segment never return.
-
-**Open, as part of 109:** the word is still taken if those brokers are gone, and the live history's numbers have since passed the limit. Its segments below the limit are then dropped. The copies look just like those of one history in which a broker missed an expiry.
-To keep every segment that has records passes the test, but would bring back expired records in any recovery that meets such a broker. A fix needs the expiry's term in each broker's catalog, which was not built.
-
-**Test:** `WitnessReturnsForARecoveryTest.anExpiryThatWasTakenBackDeletesNoLaterRecord` and `norIfNoCopyShowsThatHistory`. `norIfTheLiveNumbersHaveSincePassedThoseOfTheExpiry` is expected to fail.
+**Test:** `WitnessReturnsForARecoveryTest.anExpiryThatTheRestoredDiskForgotDeletesNoLaterRecord`, and `SecondRecoveryTest.anExpiryThatWasGivenUpDeletesNothing`.
 
 **Cost:** such a recovery may bring back expired records that a broker had yet to delete.

@@ -7,11 +7,10 @@ The recovery keeps the witness's segments. Those that were acknowledged since th
 
 **Cause:** a recovery takes a seal for committed if the survivor has a later one.
 
-**Fix, in part:** the segments that are left out are listed at once. Before, that waited for their brokers' next start.
+**Fix:** under the restart rule the other two replicas wait for the witness, so no second history begins. If an operator gives the witness up instead, it hosts no Raft group again, and cannot be a survivor.
 
-**Open:** a rule was built by which a segment of a later term displaces the survivor's own, and it passed the test. It was left out, since the same copies arise when the survivor is right and the lost history has [the higher terms](217-diverged-replicas.md).
-It would then turn all that the live topic had taken since the rollback, perhaps for months, into tails. Only the records' timestamps tell the two cases apart; a rule by those was not tried.
+A rule by which a later term displaces the survivor's own segments was built earlier, and left out: terms did not order the two histories.
 
-**Test:** `SegmentChainTest.soAreThoseOfASurvivorThatNeverHeardOfTheRollback`, which is expected to fail, and `whatSuchASurvivorLeavesOutIsATail`.
+**Test:** `WitnessReturnsForARecoveryTest.aSurvivorThatNeverHeardOfTheRollbackHasTheOnlyHistory`.
 
 **Cost:** none.

@@ -9,9 +9,9 @@
 **Fix, for tails that are listed together:** the command reads all of the topic's tails first (`RepublishPlanner`). If two overlap in a producer's numbers and in their keys, it demands that both are named, and the later stores the records that they share.
 It does not leave those to a tail that is not named, since the operator may discard that one.
 
-**Open:** a tail whose holder is away is not yet listed. If the other is republished before it returns, the record is stored again. The first copy then bears the command's producer name, and not the original's, so only its contents could match, and to leave out an equal record of another number would lose it.
-A fix needs the original's name and number in each republished record, which was not built. To avoid it, bring back every broker that will return before you republish.
+**Fix, for a tail that is listed later:** each republished record carries its first producer and number (`RecordOrigin`), and the search matches on those and the contents. It also carries its tail, so a repeat of the command passes over its own records, and numbers them as before.
+Records that were republished by an earlier version have no origin.
 
-**Test:** `ResendInAnotherTailTest`. Its last test is expected to fail.
+**Test:** `ResendInAnotherTailTest`.
 
-**Cost:** each run reads every listed tail of the topic, and is refused if the holder of one does not answer. `--accept-duplicates` passes over those that are not named.
+**Cost:** about 23 bytes for each republished record. The search reads the tail's keys to the end of the topic, where it used to stop after an hour or a day. Each run reads every listed tail of the topic, and is refused if the holder of one does not answer. `--accept-duplicates` passes over those that are not named.

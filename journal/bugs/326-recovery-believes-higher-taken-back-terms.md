@@ -9,9 +9,8 @@ Topics whose deletion had been taken back were deleted with every copy, and one 
 
 **Fix, in part:** a broker's word of a deletion destroys no record. Only the survivor's own does. Otherwise the topic is removed, and what is left of it is listed as orphaned tails (`ArcRebuild.mayBeDropped`). So is what is left of a segment that a broker says has expired.
 
-**Open:** the recovery still chooses the wrong history, so the operator must create the topics again and republish. The same copies arise when the survivor is merely behind, or is [itself of the first history](312-survivor-missed-the-rollback.md); the rule that was tried there failed on that. A rule by the records' timestamps was not tried.
-By reading, an expiry of the other history can also raise a topic's floor over live segments with higher numbers, which are then not listed. Copies that only lost brokers have are kept, but not listed.
+**Fix:** under the restart rule a restored disk takes nothing back. Where an operator gives a history up, the terms jump, so the live one has the higher.
 
-**Test:** `DeletionOfAnotherHistoryTest`, whose `norDoesItRemoveTheTopic` is expected to fail, and `SegmentChainTest.whatIsLeftOfASegmentThatOneBrokerHasExpiredIsATail`.
+**Test:** `WitnessReturnsForARecoveryTest.aDeletionThatTheRestoredDiskForgotRemovesNoLaterTopic`, `SecondRecoveryTest` and `DeletionOfAnotherHistoryTest`.
 
 **Cost:** after an ordinary recovery, copies that a broker had yet to delete may be listed, for the operator to discard. So may [those of a lost broker that returns](337-deleted-topic-returns-at-a-second-recovery.md). One tester's recovery listed 40 such tails.

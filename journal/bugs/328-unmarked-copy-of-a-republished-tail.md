@@ -7,9 +7,11 @@ By reading, so does a recovery whose survivor is so far behind that it has the s
 
 **Cause:** only an audit marks a copy, and that needs the vnode's leader.
 
-**Open:** one copy's mark could bind all the others. That was not built, since the same copies arise when an earlier recovery has put the records back while the marked holder was away. It would then hide records that the topic had.
-To tell the two apart, every copy would need the term of its latest seal. Discarding the tail does not reach a holder that is away.
+**Fix:** a disk saves the epoch of its last whole audit (`LastAudit`). If the map shows that it has been lost since, a recovery takes its copies only for the segments that the survivor has. Its next audit lists the rest as tails.
+The survivor may itself have missed a revival, if neither lost replica held the segment. Such a segment reaches only as far as an audited copy does.
 
-**Test:** `SegmentChainTest.aTailStaysOneThoughAnotherHolderReturnsTooLateForAnAudit`, which is expected to fail.
+To let one copy's mark bind the others was not enough: the marked copy is gone once its tail is discarded. To take no unaudited copy at all would turn a whole topic into tails, whenever the survivor itself had been lost for a while.
 
-**Cost:** none.
+**Test:** `TailsAtASecondRecoveryTest.aHolderThatReturnsTooLateForAnAuditPutsNothingBack`, `ReturnedHolderTest`, and two cases in `SegmentChainTest`.
+
+**Cost:** records that only such a disk holds are listed as tails, where a recovery used to put them in place.

@@ -7,12 +7,15 @@ That broker started first, and took their map. The other copies can take it too,
 
 **Cause:** the later brokers have no watermark of that disk, their map uses it, and it shows no sign of being a copy. So it is a broker that has been away.
 
-**Open:** no full fix exists. Take a run with no restore, in which two brokers joined, the other two fail, and that broker returns. It is a majority with the later two, and must get their map, or two failures of five would stop the cluster.
-The three see the same in both runs, and that majority can acknowledge records as in [290](290-replaced-majority.md).
+**Fix:** `keel restore` gives the copies [a new cluster id](../cluster-ids.md), so they take no map from a missed broker, which stops.
 
-The fix of 318 covers copies that show signs of it. Asking for its confirmation at every pull from a stranger was not built. It could help only where the missed brokers and that one are no majority, and would cost a request to every broker in plain joins.
-So the operator must stop every broker, as the guide says.
+**Limit:** an undeclared restore has no fix. It puts several old disks back at once, with no word of it, while other brokers run on.
 
-**Test:** `MissedAfterReplacementsTest` has both runs. `norDoesItsSnapshot` is expected to fail.
+1. Take a run with no restore, in which two brokers joined, the other two fail, and that broker returns. It is a majority with the later two, and must get their map, or two failures of five would stop the cluster.
+2. Its disk is the same in both runs, and after a power cut it has no continuity proof in either. So the three see the same, and do the same.
 
-**Cost:** none.
+A directory's stamp used to tell copied files from the original, though not a snapshot. It is gone, so the limit now holds for both.
+
+**Test:** `MissedAfterReplacementsTest` has both runs, and `DeclaredRestoreTest` and `RestoreCommandIT` the command.
+
+**Cost:** one more step in a restore.

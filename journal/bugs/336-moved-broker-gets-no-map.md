@@ -6,9 +6,9 @@
 
 **Cause:** most serving disks had to confirm the map, and the broker that asked for it counted as one that lacks it.
 
-**Open:** a fix gave the caller no vote. It passed on real brokers, but then exactly half of a roster could confirm a map, which loses a restore ([338](338-copy-takes-the-map-of-a-missed-half.md)). It was undone, since that is worse.
-The way out is to start empty brokers with the ids and addresses of the removed peers.
+**Fix:** a moved broker is an ordinary one, and needs no confirmation. A restore's copies are told apart by [their new cluster id](../cluster-ids.md).
+An earlier fix gave the caller no vote, and was undone ([338](338-copy-takes-the-map-of-a-missed-half.md)).
 
-**Test:** `MovedWhileAwayTest` is expected to fail.
+**Test:** `MovedWhileAwayTest`.
 
-**Cost:** none.
+**Cost:** copied files that are not declared share the limit of [330](330-snapshot-of-a-broker-that-was-down.md).

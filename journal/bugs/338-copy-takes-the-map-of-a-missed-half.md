@@ -6,8 +6,8 @@
 
 **Cause:** with the caller's vote gone, half of an even roster could confirm a map.
 
-**Fix:** that fix is undone.
+**Fix:** that fix was undone. Such a restore is now [declared](../cluster-ids.md); if it is not, the limit of [330](330-snapshot-of-a-broker-that-was-down.md) holds.
 
-**Test:** `MissedAfterReplacementsTest.copiedFilesOfABrokerThatWasDownWhenTheyJoinedTakeNoMap`, with three.
+**Test:** `MissedAfterReplacementsTest.aDeclaredCopyOfABrokerThatWasDownWhenTheyJoinedTakesNoMap`, with three.
 
-**Cost:** 336 is open again.
+**Cost:** none.
