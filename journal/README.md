@@ -100,6 +100,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Hostile clients](hostile-clients.md): the address with the most connections gives one up, and what fuzzing and floods found.
 - [Deliveries without futures](following-without-futures.md): `follow` runs a handler on the client's loop.
 - [Subscriptions](subscriptions.md): a handler for each record, with commits that follow what is done.
+- [Bunched keys](bunched-keys.md): looking ahead for idle handlers, and committing each key by itself.
 - [The Kafka listener](kafka-listener.md): one partition, led by node 0, so that resends stay in order.
 - [Stateless HTTP](http-keeps-no-state.md): any broker serves any request.
 - [The gRPC API](grpc-api.md): callers keep the state, deliveries are pulled, and a stream reads ahead.

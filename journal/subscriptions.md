@@ -8,6 +8,7 @@ Acknowledging single records, as Pub/Sub does, would need state for each record 
 
 **How far to fetch ahead.** A rebalance allows 10 s to finish what was fetched. No fixed number fits: 1,000 records are 25 s of work for two 50 ms handlers, and 16 would starve a quick one.
 `PrefetchWindow` grows while records queue for under 0.5 s, and shrinks when they queue for over 1 s. `SubscriptionTest` has that slow case, and nothing is handled twice in it.
+[Bunched keys](bunched-keys.md) supersedes these two paragraphs where deliveries stay open for seconds.
 
 **No dead-letter topic by default.** A few quick attempts would move every record aside during a database outage, and commit it unbilled.
 

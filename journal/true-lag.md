@@ -38,6 +38,9 @@ When a group entered its state is not replicated. A new coordinator takes it fro
 
 `stalled` compares the position of the oldest record between samples. Its timestamp would not do, since a burst has only one. Nor would the committed cursor, which moves while one member of eight is stuck.
 
+**Checked** on three real brokers, with Prometheus and the shipped rules. Beside 200 abandoned groups, a stalled one, one without members and a stopped one each had its alert firing when looked at after four minutes.
+`HiddenGroupTest` has 3,000 abandoned groups on three simulated brokers, and passed once with `-Dkeel.abandonedGroups=60000`.
+
 **Cost.** A scrape begins a pass over all groups, at the rate that an open console already caused: 500 requests in 2 s. So a broker with over 500 groups now measures up to 7.5 times as much under Prometheus alone. The CPU that this takes was not measured.
 
 ## A topic's size

@@ -6,7 +6,7 @@
 
 **Cause:** Half a second's work for 64 handlers is 32 s for one key, and a release had 10 s. The expelled member was not told.
 
-**Fix:** That of [bug 15](15-rebalance-livelock.md). `KeyBacklog` limits each poll so that no key's queue exceeds 4 s of the handler's mean time, and so the release still comes within 10 s. The coordinator also notifies a member that it removes.
+**Fix:** That of [bug 15](15-rebalance-livelock.md). `KeyBacklog` limits each poll so that no key's queue exceeds 4 s of the handler's mean time, and so the release still comes within 10 s. [Giving queues back](../bunched-keys.md) has since replaced it. The coordinator also notifies a member that it removes.
 
 **Test:** `BusyKeyRebalanceTest`, `SubscriptionTest.aKeysBacklogMayTakeLongerThanThePollInterval`.
 

@@ -31,6 +31,7 @@ import dev.keel.client.internal.session.LocalLeaderHints;
 import dev.keel.client.internal.subscribe.AsyncHandler;
 import dev.keel.client.internal.subscribe.DeadLetterSender;
 import dev.keel.client.internal.subscribe.KeelSubscriber;
+import dev.keel.client.internal.subscribe.PrefetchBudget;
 import dev.keel.client.internal.subscribe.SubscriptionMember;
 import dev.keel.common.Done;
 import dev.keel.protocol.access.AccessSecret;
@@ -70,6 +71,7 @@ public final class InternalClient implements KeelClient {
   private final ClusterAdmin clusterAdmin;
   private final InFlightWindows inFlightWindows;
   private final RecordStreams streams;
+  private final PrefetchBudget prefetchBudget = new PrefetchBudget();
   private final Heartbeats heartbeats;
   private final GroupCalls groupCalls;
   private final Duration maxPollInterval;
@@ -224,7 +226,8 @@ public final class InternalClient implements KeelClient {
       SubscribeOptions options,
       AsyncHandler handler,
       @Nullable DeadLetterSender deadLetters) {
-    Subscriber subscription = KeelSubscriber.start(session, member, options, handler, deadLetters);
+    Subscriber subscription =
+        KeelSubscriber.start(session, member, options, handler, deadLetters, prefetchBudget);
     subscriptions.add(subscription);
     var unused =
         subscription.ended().whenComplete((done, thrown) -> subscriptions.remove(subscription));

@@ -135,6 +135,11 @@ public record StepFunction(long[] starts, long[] values) {
     return map(value -> Math.max(value, floor));
   }
 
+  /** Lowers the values that are present to at most {@code ceiling}'s, where that has any. */
+  public StepFunction loweredTo(StepFunction ceiling) {
+    return combine(ceiling, (value, most) -> most == ABSENT ? value : Math.min(value, most));
+  }
+
   /** Changes the values that are present. */
   public StepFunction map(LongUnaryOperator change) {
     if (size() == 1) {

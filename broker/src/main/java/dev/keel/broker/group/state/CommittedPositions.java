@@ -13,6 +13,8 @@ import java.util.Arrays;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record CommittedPositions(long[] starts, long[] values) {
+  private static final int MAX_SPARE_STEPS = 64;
+
   static CommittedPositions of(StepFunction steps) {
     return new CommittedPositions(steps.starts(), steps.values().clone());
   }
@@ -29,8 +31,15 @@ public record CommittedPositions(long[] starts, long[] values) {
     return steps.build();
   }
 
-  /** Copies in the values of {@code next}, unless that divides the keys where this does not. */
+  /**
+   * Copies in the values of {@code next}, unless that divides the keys where this does not. Nor
+   * does it if {@code next} is much coarser, so that a cursor that was once finely cut gives its
+   * room back.
+   */
   boolean overwrite(StepFunction next) {
+    if (starts.length > next.size() + MAX_SPARE_STEPS) {
+      return false;
+    }
     for (long start : next.starts()) {
       if (Arrays.binarySearch(starts, start) < 0) {
         return false;

@@ -176,7 +176,7 @@ public final class Gaps {
     StepFunction kept = start;
     for (Gap gap : gaps.values()) {
       if (gap.lastTimestampMillis() >= timestampMillis) {
-        kept = lowered(kept, StepFunction.over(gap.keys(), gap.from()));
+        kept = kept.loweredTo(StepFunction.over(gap.keys(), gap.from()));
       }
     }
     for (PossibleGap gap : possible) {
@@ -184,7 +184,7 @@ public final class Gaps {
         // That time is by one clock. A record after the gap that is too early overrules it.
         StepFunction next = nextStarts.apply(StepFunction.over(gap.keys(), gap.to()));
         KeySet beforeAll = new KeySet(next).minus(new KeySet(start.above(next)));
-        kept = lowered(kept, beforeAll.at(gap.to() - 1));
+        kept = kept.loweredTo(beforeAll.at(gap.to() - 1));
       }
     }
     return kept;
@@ -234,10 +234,5 @@ public final class Gaps {
 
   private static boolean follows(Predecessor segment, PossibleGap gap) {
     return segment.keys().overlaps(gap.keys()) && segment.start() >= gap.to();
-  }
-
-  private static StepFunction lowered(StepFunction positions, StepFunction limits) {
-    return positions.combine(
-        limits, (at, limit) -> limit == StepFunction.ABSENT ? at : Math.min(at, limit));
   }
 }

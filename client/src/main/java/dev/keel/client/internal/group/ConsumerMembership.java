@@ -8,15 +8,18 @@ import dev.keel.client.internal.read.PollDispatcher;
 import dev.keel.client.internal.read.RecordStreams;
 import dev.keel.client.internal.session.CancellableCallback;
 import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.Cursor;
 import dev.keel.common.Done;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.GroupRequest.Join;
 import dev.keel.protocol.wire.GroupRequest.ReportLag;
@@ -48,6 +51,7 @@ final class ConsumerMembership implements ClientSession.Resource, PollDispatcher
   private final long maxPollIntervalNanos;
   private Join join;
   private @Nullable MemberSession memberSession;
+  private @Nullable Cursor lastCursor;
   private long lastPollNanos;
   private boolean restarted;
   private boolean rejoinAtNextPoll;
@@ -134,7 +138,9 @@ final class ConsumerMembership implements ClientSession.Resource, PollDispatcher
           public void complete(Result<List<ReadRecord>> result) {
             lastPollNanos = session.loop().nanoTime();
             if (result instanceof Result.Ok<List<ReadRecord>>(var records)) {
-              done.ok(deliveryOf(records));
+              Delivery delivery = deliveryOf(records);
+              lastCursor = delivery.cursor();
+              done.ok(delivery);
               restarted &= done.isCancelled();
               dispatcher.laggingIn(records).ifPresent(ConsumerMembership.this::reportLag);
             } else {
@@ -149,7 +155,7 @@ final class ConsumerMembership implements ClientSession.Resource, PollDispatcher
         });
   }
 
-  void commit(DecodedCursor cursor, Callback<Done> done) {
+  void commit(DecodedCursor cursor, Duration retryTimeout, Callback<Done> done) {
     MemberSession ended = cursor.issuer() == null ? null : leaving.get(cursor.issuer().member());
     if (closed) {
       done.fail(ClientSession.CLOSED);
@@ -158,8 +164,18 @@ final class ConsumerMembership implements ClientSession.Resource, PollDispatcher
     } else if (memberSession == null) {
       MemberCommits.failAsUnknownMember(session, join.group(), cursor, done);
     } else {
-      memberSession.commits().commit(cursor, done);
+      memberSession.commits().commit(cursor, retryTimeout, done);
     }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An equal cursor may still be on its way to the caller.
+  boolean takeBack(Cursor latest, Map<TopicId, StepFunction> firsts) {
+    if (latest != lastCursor || !isCurrent(DecodedCursor.of(latest))) {
+      return false;
+    }
+    dispatcher.rewind(firsts);
+    requireNonNull(memberSession).commits().releaseIfDue();
+    return true;
   }
 
   void skipExpired(Callback<Done> done) {
@@ -231,7 +247,7 @@ final class ConsumerMembership implements ClientSession.Resource, PollDispatcher
     waiting.forEach(done -> done.complete(result));
   }
 
-  private void reportLag(TopicName topic) {
+  void reportLag(TopicName topic) {
     if (!reportedLag) {
       reportedLag = true;
       session.call(

@@ -13,18 +13,26 @@ import dev.keel.common.Done;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.TopicName;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * The {@link GroupConsumer}: it hands each call from the application thread to a {@link
  * ConsumerMembership} on the loop.
  */
 public final class KeelConsumer implements GroupConsumer {
+  private static final Duration COMMIT_RETRY_TIMEOUT = Duration.ofSeconds(30);
+
   private final ClientSession session;
   private final ConsumerMembership membership;
 
@@ -83,8 +91,15 @@ public final class KeelConsumer implements GroupConsumer {
 
   @Override
   public CompletableFuture<Done> commit(Cursor cursor) {
+    return commit(this, cursor, COMMIT_RETRY_TIMEOUT);
+  }
+
+  /** A commit that is tried again for only so long, if the coordinator refuses it. */
+  public static CompletableFuture<Done> commit(
+      GroupConsumer consumer, Cursor cursor, Duration retryTimeout) {
+    KeelConsumer member = (KeelConsumer) consumer;
     DecodedCursor decoded = DecodedCursor.of(cursor);
-    return session.submit(done -> membership.commit(decoded, done));
+    return member.session.submit(done -> member.membership.commit(decoded, retryTimeout, done));
   }
 
   @Override
@@ -106,6 +121,31 @@ public final class KeelConsumer implements GroupConsumer {
   /** Whether the consumer can be sure that its session lives. Call it on the loop. */
   public static boolean isConfirmed(GroupConsumer consumer) {
     return ((KeelConsumer) consumer).membership.mayHandOut();
+  }
+
+  /** The keys for which another member is waiting, if there are any. Call it on the loop. */
+  public static Map<TopicId, KeySet> revoking(GroupConsumer consumer) {
+    return ((KeelConsumer) consumer)
+        .membership.assignment().stream()
+            .flatMap(assignment -> assignment.topics().stream())
+            .filter(share -> !share.ownedKeys().revoking().isEmpty())
+            .collect(
+                Collectors.toMap(
+                    Assignment.TopicAssignment::topic, share -> share.ownedKeys().revoking()));
+  }
+
+  /**
+   * Takes back the records from these positions on, and says whether it did. It does only if the
+   * caller has the {@code latest} cursor, and so knows all that cover them. Call it on the loop.
+   */
+  public static boolean takeBack(
+      GroupConsumer consumer, Cursor latest, Map<TopicId, StepFunction> firsts) {
+    return ((KeelConsumer) consumer).membership.takeBack(latest, firsts);
+  }
+
+  /** Tells the coordinator that the consumer is behind, as a poll may. Call it on the loop. */
+  public static void reportLag(GroupConsumer consumer, String topic) {
+    ((KeelConsumer) consumer).membership.reportLag(new TopicName(topic));
   }
 
   /** Restarts the consumer's poll interval. Call it on the loop. */

@@ -40,7 +40,6 @@ final class MemberCommits {
           ErrorCode.INVALID_CURSOR,
           "The cursor lies beyond what this consumer has handed out: pass one exactly as Keel gave it.");
   private static final String OTHER_MEMBER = "The cursor was given to another consumer";
-  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
 
   private final ClientSession session;
   private final PollDispatcher dispatcher;
@@ -79,7 +78,7 @@ final class MemberCommits {
     return false;
   }
 
-  void commit(DecodedCursor cursor, Callback<Done> done) {
+  void commit(DecodedCursor cursor, Duration retryTimeout, Callback<Done> done) {
     Callback<DecodedCursor.Issuer> checked =
         done.delegateFailure(
             issuer -> {
@@ -97,7 +96,7 @@ final class MemberCommits {
               } else {
                 attempt(
                     cursor,
-                    session.loop().nanoTime() + RETRY_TIMEOUT.toNanos(),
+                    session.loop().nanoTime() + retryTimeout.toNanos(),
                     Outcome.REFUSED,
                     done);
               }

@@ -10,6 +10,11 @@ import dev.keel.protocol.keys.StepFunction;
  * @param handedOut the positions as of the last record given out; only these have to be committed
  */
 record ConsumedPosition(KeySet wanted, StepFunction positions, StepFunction handedOut) {
+  /** Goes back, as if the records from {@code firsts} on had not been given out. */
+  ConsumedPosition rewoundTo(StepFunction firsts) {
+    return new ConsumedPosition(wanted, positions.loweredTo(firsts), handedOut.loweredTo(firsts));
+  }
+
   /** Moves on to {@code reached}, over some records or over none. */
   ConsumedPosition advancedTo(StepFunction reached, boolean overRecords) {
     return new ConsumedPosition(

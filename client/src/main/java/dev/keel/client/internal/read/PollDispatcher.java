@@ -123,6 +123,16 @@ public final class PollDispatcher {
     read(topic, id, new ConsumedPosition(wanted, positions, handedOut(id)));
   }
 
+  /** Takes back the records that it has given out from these positions on. */
+  public void rewind(Map<TopicId, StepFunction> firsts) {
+    for (TopicFetcher fetcher : fetchBuffer.fetchers()) {
+      StepFunction to = firsts.get(fetcher.id());
+      if (to != null) {
+        read(fetcher.topic(), fetcher.id(), fetcher.consumedPosition().rewoundTo(to));
+      }
+    }
+  }
+
   /** Forgets every topic, and any pending failure. */
   public void clear() {
     fetchBuffer.clear();

@@ -17,6 +17,7 @@ final class HandledCommits {
   private final LoopContinuations continuations;
   private final SubscriptionMember member;
   private final Deque<OpenDelivery> open = new ArrayDeque<>();
+  private @Nullable Cursor latest;
   private @Nullable Cursor handled;
   private @Nullable Runnable afterLastCommit;
   private boolean committing;
@@ -28,6 +29,27 @@ final class HandledCommits {
 
   void add(OpenDelivery delivery) {
     open.add(delivery);
+  }
+
+  /** Called for every delivery, also one that has nothing to commit. */
+  void note(Cursor delivered) {
+    latest = delivered;
+  }
+
+  @Nullable Cursor latest() {
+    return latest;
+  }
+
+  /** The cursor that covers every open delivery of the present session, if there is any. */
+  @Nullable Cursor newestOpen() {
+    return open.isEmpty() || !member.isCurrent(open.getLast().cursor)
+        ? null
+        : open.getLast().cursor;
+  }
+
+  /** No later commit of an open delivery covers these records. */
+  void leaveOut(Unhandled givenBack) {
+    open.forEach(delivery -> delivery.cursor = givenBack.leaveOutOf(delivery.cursor));
   }
 
   /** How long the oldest delivery with an unhandled record has been open. */

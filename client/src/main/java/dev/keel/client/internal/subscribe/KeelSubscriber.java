@@ -32,14 +32,16 @@ public final class KeelSubscriber implements Subscriber {
       CompletableFuture<SubscriptionMember> join,
       SubscribeOptions options,
       AsyncHandler handler,
-      @Nullable DeadLetterSender deadLetters) {
+      @Nullable DeadLetterSender deadLetters,
+      PrefetchBudget budget) {
     KeelSubscriber subscription = new KeelSubscriber(session);
     LoopContinuations continuations = new LoopContinuations(session, subscription.ended);
     continuations.after(
         join,
         member ->
             subscription.run(
-                new SubscriptionPoller(continuations, member, options, handler, deadLetters)),
+                new SubscriptionPoller(
+                    continuations, member, options, handler, deadLetters, budget)),
         subscription.ended::completeExceptionally);
     return subscription;
   }

@@ -1,14 +1,18 @@
 package dev.keel.client.internal.subscribe;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.client.ReadRecord;
 import dev.keel.client.Subscriber;
-import dev.keel.common.Bytes;
+import dev.keel.protocol.keys.KeyRange;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,11 +38,19 @@ final class KeyedDispatcher {
     /** A record has used up one of its attempts, and is that much nearer the dead-letter topic. */
     void progressed();
 
-    /** The record has been handled, stored in the dead-letter topic, or dropped as unwanted. */
+    /**
+     * The record has been handled, stored in the dead-letter topic, given back, or dropped as
+     * unwanted.
+     */
     void finished(ReadRecord record, Duration queued);
   }
 
-  private record Key(String topic, Bytes key) {}
+  /** Keys with the same hash share a queue, since a cursor cannot tell them apart. */
+  private record Key(String topic, long hash) {
+    static Key of(ReadRecord record) {
+      return new Key(record.topic(), KeyRange.hash(record.key()));
+    }
+  }
 
   private record Task(ReadRecord record, OpenDelivery delivery) {}
 
@@ -48,6 +60,7 @@ final class KeyedDispatcher {
     final Deque<Task> tasks = new ArrayDeque<>(2);
     long failures;
     long firstAttemptNanos;
+    boolean begun;
 
     KeyQueue(Key key) {
       this.key = key;
@@ -60,8 +73,9 @@ final class KeyedDispatcher {
   private final Owner owner;
   private final Map<Key, KeyQueue> queues = new HashMap<>();
   private final Deque<KeyQueue> ready = new ArrayDeque<>();
-  private final KeyBacklog backlog = new KeyBacklog();
-  private int idleHandlers;
+  private final int concurrency;
+  private int running;
+  private @Nullable String lastTopic;
   private boolean holding;
 
   KeyedDispatcher(
@@ -72,20 +86,59 @@ final class KeyedDispatcher {
       Owner owner) {
     this.continuations = continuations;
     this.handler = handler;
-    this.idleHandlers = concurrency;
+    this.concurrency = concurrency;
     this.deadLetters = deadLetters;
     this.owner = owner;
   }
 
-  int room() {
-    return backlog.room();
+  /** How many keys have records here. */
+  int keys() {
+    return queues.size();
+  }
+
+  /** If every handler is at work, the topic of the record that was begun last. */
+  Optional<String> saturatedBy() {
+    return Optional.ofNullable(running < concurrency ? null : lastTopic);
+  }
+
+  /** Whether an unfinished record had its first attempt before that time. */
+  boolean isStuckSince(long nanos) {
+    return queues.values().stream()
+        .anyMatch(queue -> queue.begun && queue.firstAttemptNanos - nanos < 0);
+  }
+
+  List<ReadRecord> firstOfEachKey() {
+    return firstWanted(queue -> 0);
+  }
+
+  List<ReadRecord> firstUnbegunOfEachKey() {
+    return firstWanted(queue -> queue.begun ? 1 : 0);
+  }
+
+  /** Forgets the records of this one's key that have had no attempt. */
+  void dropUnbegunOfKey(ReadRecord record) {
+    KeyQueue queue = requireNonNull(queues.get(Key.of(record)));
+    long nowNanos = continuations.loop().nanoTime();
+    while (queue.tasks.size() > (queue.begun ? 1 : 0)) {
+      Task task = queue.tasks.removeLast();
+      task.delivery().unhandled--;
+      owner.finished(task.record(), Duration.ofNanos(nowNanos - task.delivery().polledNanos));
+    }
+    if (queue.tasks.isEmpty()) {
+      queues.remove(queue.key);
+      ready.remove(queue);
+    }
+  }
+
+  /** Whether a handler is at work. */
+  boolean isRunning() {
+    return running > 0;
   }
 
   void add(List<ReadRecord> records, OpenDelivery delivery) {
     for (ReadRecord record : records) {
-      KeyQueue queue = queues.computeIfAbsent(new Key(record.topic(), record.key()), KeyQueue::new);
+      KeyQueue queue = queues.computeIfAbsent(Key.of(record), KeyQueue::new);
       queue.tasks.add(new Task(record, delivery));
-      backlog.grewTo(queue.tasks.size());
       if (queue.tasks.size() == 1) {
         ready.add(queue);
       }
@@ -93,8 +146,21 @@ final class KeyedDispatcher {
     dispatch();
   }
 
+  private List<ReadRecord> firstWanted(ToIntFunction<KeyQueue> skipped) {
+    return queues.values().stream()
+        .flatMap(
+            queue ->
+                queue.tasks.stream()
+                    .skip(skipped.applyAsInt(queue))
+                    .filter(task -> owner.wants(task.delivery()))
+                    .findFirst()
+                    .stream())
+        .map(Task::record)
+        .toList();
+  }
+
   private void dispatch() {
-    while (idleHandlers > 0 && !ready.isEmpty()) {
+    while (running < concurrency && !ready.isEmpty()) {
       boolean wanted = owner.wants(ready.getFirst().tasks.getFirst().delivery());
       if (wanted && !owner.mayBegin()) {
         hold();
@@ -127,17 +193,17 @@ final class KeyedDispatcher {
   }
 
   private void attempt(KeyQueue queue) {
-    idleHandlers--;
-    long beganNanos = continuations.loop().nanoTime();
+    running++;
+    queue.begun = true;
+    lastTopic = queue.key.topic();
     continuations.after(
         handler.begin(queue.tasks.getFirst().record()),
         done -> {
-          idleHandlers++;
-          backlog.attemptTook(continuations.loop().nanoTime() - beganNanos);
+          running--;
           handled(queue);
         },
         thrown -> {
-          idleHandlers++;
+          running--;
           failed(queue, thrown);
           dispatch();
         });
@@ -200,8 +266,8 @@ final class KeyedDispatcher {
 
   private void removeFirst(KeyQueue queue) {
     Task task = queue.tasks.removeFirst();
-    backlog.shrankTo(queue.tasks.size());
     queue.failures = 0;
+    queue.begun = false;
     if (queue.tasks.isEmpty()) {
       queues.remove(queue.key);
     } else {

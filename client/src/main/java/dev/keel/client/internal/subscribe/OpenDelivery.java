@@ -5,10 +5,15 @@ import dev.keel.common.Cursor;
 
 /** A delivery that the subscription's commits do not cover yet. */
 final class OpenDelivery {
-  final Cursor cursor;
   final long polledNanos;
 
-  /** How many of its records have been neither handled nor stored in the dead-letter topic. */
+  /** It leaves out the records that have been given back. */
+  Cursor cursor;
+
+  /**
+   * How many of its records have been neither handled, nor stored in the dead-letter topic, nor
+   * given back.
+   */
   int unhandled;
 
   OpenDelivery(Delivery delivery, long polledNanos) {

@@ -5,9 +5,10 @@ import dev.keel.common.Header;
 import java.time.Duration;
 
 /**
- * Limits how many records a subscription has polled and not handled. A rebalance waits until they
- * are all handled, so the limit follows the time for which records queue: thousands for a quick
- * handler, and a few for a slow one.
+ * Limits how many records a subscription has polled and not handled. The limit follows the time for
+ * which records queue: thousands for a quick handler, and a few for a slow one. But records that
+ * queue behind their own key give other handlers no work. So while there are fewer keys than
+ * handlers, it looks further ahead, as far as the client's {@link PrefetchBudget} allows.
  */
 final class PrefetchWindow {
   private static final int MAX_RECORDS = 10_000;
@@ -16,17 +17,39 @@ final class PrefetchWindow {
   private static final Duration GROW_BELOW = Duration.ofMillis(500);
   private static final Duration SHRINK_ABOVE = Duration.ofSeconds(1);
 
+  /** About the heap that a queued record takes beside its own bytes. */
+  private static final int RECORD_OVERHEAD_BYTES = 176;
+
+  private final int concurrency;
+  private final PrefetchBudget budget;
   private int limit;
   private int records;
   private long bytes;
+  private boolean closed;
 
-  PrefetchWindow(int concurrency) {
+  PrefetchWindow(int concurrency, PrefetchBudget budget) {
+    this.concurrency = concurrency;
+    this.budget = budget;
     this.limit = concurrency;
   }
 
-  /** How many records the next poll may take, which may be none. */
-  int room() {
-    return bytes >= MAX_BYTES ? 0 : Math.clamp(limit - records, 0, MAX_POLL_RECORDS);
+  /**
+   * How many records the next poll may take, which may be none, if those here have so many keys.
+   */
+  int room(int keys) {
+    long usual = bytes >= MAX_BYTES ? 0 : limit - records;
+    // The runs ahead are taken to be as long as those that are here.
+    long forIdleHandlers =
+        budget.allowsMoreThan(bytes)
+            ? (long) (concurrency - keys) * Math.max(1, records / Math.max(1, keys))
+            : 0;
+    return Math.clamp(Math.max(usual, forIdleHandlers), 0, MAX_POLL_RECORDS);
+  }
+
+  /** Gives the budget back, since a handler may never return. */
+  void close() {
+    budget.add(-bytes);
+    closed = true;
   }
 
   boolean isEmpty() {
@@ -35,7 +58,7 @@ final class PrefetchWindow {
 
   void add(ReadRecord record) {
     records++;
-    bytes += sizeOf(record);
+    hold(RECORD_OVERHEAD_BYTES + sizeOf(record));
   }
 
   /** A limit that is far from being reached is not raised, since nothing has tested it. */
@@ -46,7 +69,12 @@ final class PrefetchWindow {
       limit = Math.min(MAX_RECORDS, limit + 1);
     }
     records--;
-    bytes -= sizeOf(record);
+    hold(-RECORD_OVERHEAD_BYTES - sizeOf(record));
+  }
+
+  private void hold(long more) {
+    bytes += more;
+    budget.add(closed ? 0 : more);
   }
 
   private static long sizeOf(ReadRecord record) {

@@ -6,6 +6,7 @@ import dev.keel.client.internal.group.KeelConsumer;
 import dev.keel.common.Cursor;
 import dev.keel.common.Done;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** What a subscription needs of its group consumer. The lab records these calls in a history. */
@@ -26,6 +27,17 @@ public interface SubscriptionMember {
 
   /** Restarts the member's poll interval, as a poll does. */
   void noteProgress();
+
+  /** Says that the member is well behind, so that idle members may be put to work. */
+  void reportLag(String topic);
+
+  /**
+   * The consumer through which parts of deliveries may be committed, and given back. The lab has
+   * none, since its history knows only whole deliveries.
+   */
+  default Optional<GroupConsumer> forPartialCommits() {
+    return Optional.empty();
+  }
 
   static SubscriptionMember of(GroupConsumer consumer) {
     return new SubscriptionMember() {
@@ -62,6 +74,16 @@ public interface SubscriptionMember {
       @Override
       public void noteProgress() {
         KeelConsumer.noteProgress(consumer);
+      }
+
+      @Override
+      public void reportLag(String topic) {
+        KeelConsumer.reportLag(consumer, topic);
+      }
+
+      @Override
+      public Optional<GroupConsumer> forPartialCommits() {
+        return Optional.of(consumer);
       }
     };
   }

@@ -126,6 +126,10 @@ public final class RecordedConsumer {
     KeelConsumer.noteProgress(consumer);
   }
 
+  public void reportLag(String topic) {
+    KeelConsumer.reportLag(consumer, topic);
+  }
+
   /** The delivery behind the last poll's result, as the library gave it. */
   public Delivery lastDelivery() {
     return requireNonNull(lastDelivery);

@@ -144,6 +144,11 @@ final class SubscribedMember implements SubscriptionMember {
     consumer.noteProgress();
   }
 
+  @Override
+  public void reportLag(String topic) {
+    consumer.reportLag(topic);
+  }
+
   private Delivery take(PollResult result) {
     Delivery delivery = consumer.lastDelivery();
     if (delivery.restarted()) {

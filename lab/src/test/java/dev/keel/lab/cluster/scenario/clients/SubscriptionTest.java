@@ -308,6 +308,24 @@ class SubscriptionTest {
   }
 
   @Test
+  void aSkipIsCommittedThoughNoRecordFollowsIt() {
+    cluster.await(
+        cluster
+            .admin()
+            .alterTopic("arrivals", old -> old.withRetention(6_000, TopicSettings.UNLIMITED)));
+    cluster.await(
+        cluster.await(cluster.client().join("billing", ARRIVALS, Start.EARLIEST)).leave());
+    cluster.publish("arrivals", "a1");
+    cluster.runFor(Duration.ofMinutes(1));
+    assertThat(group().topicLags().getFirst().stopped()).isTrue();
+
+    subscribe(DEFAULT.withSkipExpired(), value -> done());
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(group().lagRecords()).isZero();
+  }
+
+  @Test
   void mistakesAreReportedBeforeAnyRecordIsHandled() {
     RecordHandler idle = record -> {};
     assertThatThrownBy(() -> worker.keel().subscribe("no good", ARRIVALS, idle))

@@ -43,12 +43,7 @@ class TrueLagTest {
   void aGroupThatRetentionHasStoppedLagsByWhatItMissedUntilItIsSkipped(int ranges) {
     cluster.createTopic(
         "t",
-        new TopicSettings(
-            ranges,
-            6_000,
-            TopicSettings.UNLIMITED,
-            TopicSettings.DEFAULT.segmentBytes(),
-            TopicSettings.DEFAULT.segmentMillis()));
+        TopicSettings.DEFAULT.withMinRanges(ranges).withRetention(6_000, TopicSettings.UNLIMITED));
     send(10, i -> "k" + i);
     GroupConsumer member = join("t");
     cluster.await(member.commit(cluster.await(member.poll(1, WAIT)).cursor()));
@@ -72,13 +67,7 @@ class TrueLagTest {
   @Test
   void aGroupThatHadReadAllThatExpiredIsNotStopped() {
     cluster.createTopic(
-        "t",
-        new TopicSettings(
-            4,
-            6_000,
-            TopicSettings.UNLIMITED,
-            TopicSettings.DEFAULT.segmentBytes(),
-            TopicSettings.DEFAULT.segmentMillis()));
+        "t", TopicSettings.DEFAULT.withMinRanges(4).withRetention(6_000, TopicSettings.UNLIMITED));
     send(1, i -> "k");
     GroupConsumer member = join("t");
     cluster.await(member.commit(cluster.await(member.poll(1, WAIT)).cursor()));
