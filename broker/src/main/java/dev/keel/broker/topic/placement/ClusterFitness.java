@@ -83,21 +83,28 @@ public final class ClusterFitness {
     return view.map();
   }
 
-  /** A writer that has restarted since the placement counts as down. */
+  /**
+   * A writer that has restarted since the placement counts as down. So does one that was placed
+   * before it had settled its new tenure, since it will not open the segment.
+   */
   public BrokerFitness ofWriter(Placement placement) {
     return bootOf(placement.writer()).value() > placement.boot().value()
+            || view.tenureOf(placement.writer()).isAfter(placement.tenureOf(placement.writer()))
         ? BrokerFitness.DOWN
         : of(placement.writer());
   }
 
-  /** Whether no broker's fitness or boot has changed since the {@code earlier} snapshot. */
+  /** Whether no broker's fitness, boot or tenure has changed since the {@code earlier} snapshot. */
   public boolean isSameAs(ClusterFitness earlier) {
     return map().roster().equals(earlier.map().roster())
         && map().departures().equals(earlier.map().departures())
         && byGossip.equals(earlier.byGossip)
         && byGossipAndConnection.equals(earlier.byGossipAndConnection)
         && byGossipAndConnection.keySet().stream()
-            .allMatch(disk -> bootOf(disk).equals(earlier.bootOf(disk)));
+            .allMatch(
+                disk ->
+                    bootOf(disk).equals(earlier.bootOf(disk))
+                        && view.tenureOf(disk).equals(earlier.view.tenureOf(disk)));
   }
 
   Boot bootOf(DiskId disk) {

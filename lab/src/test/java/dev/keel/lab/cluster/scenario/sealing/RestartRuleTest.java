@@ -1,15 +1,18 @@
 package dev.keel.lab.cluster.scenario.sealing;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.Producer;
 import dev.keel.client.Start;
 import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.common.Bytes;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.Mark;
+import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
@@ -20,6 +23,7 @@ import dev.keel.protocol.segment.FollowerTenure;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.OrphanedTail;
+import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.protocol.wire.DataRequest.GetCopyEnd;
@@ -34,8 +38,10 @@ import dev.keel.simulator.World;
 import dev.keel.simulator.testing.Reaches;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -96,6 +102,38 @@ class RestartRuleTest {
 
     assertThat(active().id()).isEqualTo(segment.id());
     assertThat(admittedTenure()).isNotEqualTo(Tenure.FIRST);
+  }
+
+  /** Gossip has a broker's new boot before its new tenure. */
+  @Test
+  void anIdleSegmentThatNamesItsWritersOldTenureIsRolled() {
+    follower.machine().cutPower();
+    follower.machine().drive().slowFlushesBy(Duration.ofMillis(200));
+    follower.start();
+    List<CompletableFuture<TopicDescription>> created = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      created.add(
+          cluster.admin().createTopic("wide-" + i, TopicSettings.DEFAULT.withMinRanges(16)));
+      cluster.runFor(Duration.ofMillis(50));
+    }
+    follower.machine().drive().slowFlushesBy(Duration.ZERO);
+    awaitNewTenureOf(follower);
+    Boot boot =
+        requireNonNull(
+                cluster
+                    .await(peer.send(leader, new ClusterRequest.View()))
+                    .liveness()
+                    .get(followerDisk))
+            .boot();
+    assertThat(
+            created.stream()
+                .flatMap(each -> cluster.await(each).ranges().stream())
+                .map(Segment::placement))
+        .anyMatch(
+            placed ->
+                placed.boot().equals(boot) && placed.tenureOf(followerDisk).equals(Tenure.FIRST));
+
+    awaitFullReplication();
   }
 
   @Test
