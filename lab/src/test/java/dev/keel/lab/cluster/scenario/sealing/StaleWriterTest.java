@@ -9,6 +9,8 @@ import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.Mark;
 import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.protocol.wire.Frame;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.testing.Reaches;
 import java.time.Duration;
@@ -120,6 +122,17 @@ class StaleWriterTest {
   void norIfTheOtherBrokersHaveRestartedMeanwhile() {
     RawClient stale = suspendAllThroughARevival();
     cluster.brokers().stream().filter(each -> !replicas.contains(each)).forEach(SimBroker::restart);
+    // So only the echo can tell the writer, and no exchange of maps.
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              if (sent.from().equals(replicas.getFirst().machine().name())
+                  && Frame.CODEC.decode(sent.frame()) instanceof Frame.Call call
+                  && call.request() instanceof ClusterRequest) {
+                sent.hold(A_WHILE);
+              }
+            });
     replicas.forEach(this::wake);
 
     assertNothingIsAcknowledged(stale);
