@@ -52,4 +52,4 @@ Node's first version built the map through a `Map` and checked each value with `
 
 `formats/clusters` was made before the format changed. The first archives took 28 MB each, nearly all of it the random filler of `reserve`; without that they take 260 kB.
 A producer's name expires a day after its last use, by the time of day, so the test would have passed for one day only. It runs the brokers with `keel.clockOffsetMillis`, five minutes after the archive's end.
-Unpacked files have new inodes, so the brokers take them for copies. The test therefore does not cover a start on the very files that the release left.
+The test starts on unpacked copies. Its checks also passed once on the very directories that the release had left, stopped and killed.
