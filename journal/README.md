@@ -73,6 +73,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Repairing damaged copies](repairing-damaged-copies.md): a new version of the copy is written before the damaged one is deleted.
 - [Full disks](full-disks.md): headroom, a reserve file, and writes that wait.
 - [Flush watermark](flush-watermark.md): a separate file shows that the journal has lost its tail.
+- [The continuity proof](continuity-proof.md): a start keeps its standing only by a proof in memory, and an operator can give an absent disk up.
 - [Rollback detection](rollback-detection.md): peers hold a disk's flush watermark, and are asked at its start.
 - [Orphaned tails](orphaned-tails.md): records beyond a sealed end are kept and reported.
 - [Cluster ids](cluster-ids.md): a declared restore, or a recovery without half of the disks, makes a new cluster.

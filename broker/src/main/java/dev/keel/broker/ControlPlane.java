@@ -12,6 +12,7 @@ import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.liveness.PeerWatcher;
 import dev.keel.broker.liveness.QuorumCheck;
 import dev.keel.broker.liveness.QuorumGate;
+import dev.keel.broker.monitoring.AwaitedDisksWatch;
 import dev.keel.broker.monitoring.BrokerMetrics;
 import dev.keel.broker.monitoring.PeerEventLog;
 import dev.keel.broker.monitoring.VnodeEventLog;
@@ -62,6 +63,7 @@ import dev.keel.runtime.rpc.VnodeRouter;
 import dev.keel.runtime.rpc.WatermarkExchange;
 import dev.keel.storage.RaftLogStore;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -194,6 +196,9 @@ final class ControlPlane implements RpcHandler {
             metadata.heapBytes());
 
     raft.onEmptied(() -> vnodes.host(view().map()));
+    var waits = new AwaitedDisksWatch(vnodes::awaitedDisks, membership::declareAwaited);
+    loop.everyAligned(
+        AwaitedDisksWatch.PERIOD, () -> Optional.ofNullable(view).ifPresent(waits::sample));
     membership.onChange(peerLog::update);
     membership.onChange(this::update);
     peers.listen(peerLog);

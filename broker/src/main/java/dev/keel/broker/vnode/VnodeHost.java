@@ -197,6 +197,13 @@ public final class VnodeHost {
     }
   }
 
+  /** The silent disks for which a Raft group or a seal here is waiting, by the restart rule. */
+  public Stream<DiskId> awaitedDisks() {
+    return Stream.concat(
+        raft.awaitedDisks().values().stream().flatMap(List::stream),
+        led.values().stream().flatMap(leader -> leader.awaitedDisks().stream()));
+  }
+
   public void sampleMetrics(Runnable done) {
     sampler.sample(done);
   }

@@ -37,6 +37,7 @@ import dev.keel.protocol.wire.VnodeRequest.ReportLoad;
 import dev.keel.protocol.wire.VnodeRequest.RevokePermits;
 import dev.keel.protocol.wire.VnodeStatus;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -167,6 +168,10 @@ final class VnodeLeader {
   void takeOverFrom(DiskId failed) {
     topicLeader.takeOverFrom(failed);
     coordinator.revokeEarlierTerms();
+  }
+
+  Set<DiskId> awaitedDisks() {
+    return topicLeader.awaitedDisks();
   }
 
   void resign() {
