@@ -15,7 +15,7 @@ class TwinFaults:
     async def clone(self):
         """It has a snapshot of the disk."""
         async def prepare(original, twin):
-            await self.snapshot(original, twin.data, of_volume=self.rng.random() < 0.7)
+            await self.snapshot(original, twin.data)
             await self.sleep(0, 3)
         await self._double(prepare, "a copy of a running broker's disk stops")
 

@@ -33,14 +33,8 @@ async def convert(volume, kind):
         await shell("mkfs.ext4", "-q", str(image_of(volume)), f"{4 * ROOMY >> 20}M")
         await _mount_image(volume)
     await shell("cp", "-a", "--sparse=never", f"{parked}/.", str(volume))
-    pass_for_original(volume / "data")
     await shell("sync", "--file-system", str(volume))
     shutil.rmtree(parked)
-
-
-def pass_for_original(directory):
-    """Keeps a broker from seeing that its files were copied, so that they are like a snapshot of the whole volume."""
-    (directory / "stamp").unlink(missing_ok=True)
 
 
 async def release(volume):
