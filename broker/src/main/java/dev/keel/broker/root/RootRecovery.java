@@ -175,7 +175,7 @@ public final class RootRecovery {
         results -> {
           Map<DiskId, RootRemains> answers = new LinkedHashMap<>();
           Gather.values(results).forEach(answer -> answers.put(answer.broker().disk(), answer));
-answers.keySet().removeIf(view::isGivenUp);
+          answers.keySet().removeIf(view::isGivenUp);
           up.stream()
               .filter(broker -> !answers.containsKey(broker.disk()))
               .findFirst()
