@@ -50,4 +50,27 @@ class MemberListTest {
 
     assertThat(members.all()).containsExactly(members.self());
   }
+
+  @Test
+  void lateNewsOfAReplacedDiskDoesNotHideItsSuccessorForGood() {
+    MemberState replaced = alive(2);
+    var onNewDisk = new Broker(replaced.broker().id(), new DiskId(3), replaced.address());
+    var successor =
+        new MemberState(
+            onNewDisk,
+            new Boot(1),
+            null,
+            1,
+            Health.ALIVE,
+            false,
+            BrokerCondition.HEALTHY,
+            Tenure.FIRST);
+    members.hear(successor);
+
+    members.hear(replaced);
+    members.hear(replaced.with(Health.SUSPECT));
+    IntStream.range(0, 20).forEach(round -> members.endRound());
+
+    assertThat(members.lastAliveAs(onNewDisk.id())).isEqualTo(successor);
+  }
 }

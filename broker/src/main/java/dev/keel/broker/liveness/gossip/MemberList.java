@@ -91,7 +91,9 @@ public final class MemberList {
     return known != null && known.health() == Health.ALIVE;
   }
 
-  /** The disk that was last heard to be alive under a name. */
+  /**
+   * The disk that was last heard to be alive under a name, unless that is dead and another is up.
+   */
   public @Nullable MemberState lastAliveAs(BrokerId name) {
     return others.get(lastAlive.get(name));
   }
@@ -272,6 +274,7 @@ public final class MemberList {
       up.remove(disk);
       neighbours = null;
       deadSince.put(disk, round);
+      passNameOn(memberState);
     }
     // Every broker raises its incarnation at each new cluster map.
     if (before == null
@@ -280,6 +283,15 @@ public final class MemberList {
       version++;
     }
     changed();
+  }
+
+  /** Late news of a disk that was replaced may have taken the name from its successor. */
+  private void passNameOn(MemberState dead) {
+    BrokerId name = dead.broker().id();
+    up.stream()
+        .filter(disk -> requireNonNull(others.get(disk)).broker().id().equals(name))
+        .findFirst()
+        .ifPresent(namesake -> lastAlive.replace(name, dead.disk(), namesake));
   }
 
   private void indexByAddress(@Nullable MemberState before, MemberState after) {
