@@ -2,7 +2,9 @@ package dev.keel.protocol.segment;
 
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Why a named producer takes its records to be stored. A topic that cannot bear it out has been
@@ -14,8 +16,22 @@ import java.util.List;
 public record StoredEvidence(StepFunction sealed, List<LastAcknowledged> since) {
   public static final StoredEvidence NONE = new StoredEvidence(StepFunction.NONE, List.of());
 
-  /** Two histories may give a segment the same id, but not the same {@code start}. */
-  public record LastAcknowledged(SegmentId segment, long start, KeyRange keys, long sequence) {
+  /** How far each segment must reach whose acknowledgments the history does not cover. */
+  public Map<SegmentId, Long> endsNotSealedIn(ProducerHistory history) {
+    Map<SegmentId, Long> ends = new LinkedHashMap<>();
+    since.stream()
+        .filter(last -> !last.isSealedIn(history))
+        .forEach(last -> ends.put(last.segment(), last.end()));
+    return ends;
+  }
+
+  /**
+   * Two histories may give a segment the same id, but not the same {@code start}.
+   *
+   * @param end a position up to which the segment was acknowledged, with this record below it
+   */
+  public record LastAcknowledged(
+      SegmentId segment, long start, KeyRange keys, long sequence, long end) {
     public boolean isSealedIn(ProducerHistory history) {
       return sequence <= history.lastSequence().at(keys.from());
     }

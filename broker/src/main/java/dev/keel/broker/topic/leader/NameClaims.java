@@ -19,6 +19,7 @@ import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.RecentBatches;
 import dev.keel.protocol.segment.RecordHashes;
+import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.SequenceRules;
 import dev.keel.protocol.segment.StoredEvidence;
 import dev.keel.protocol.segment.StoredEvidence.LastAcknowledged;
@@ -27,6 +28,7 @@ import dev.keel.protocol.wire.TopicRequest.MarkStored;
 import dev.keel.protocol.wire.TopicRequest.NoteBatch;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Serves the requests with which named producers begin, and report their progress. */
@@ -77,19 +79,24 @@ final class NameClaims {
       done.refuse(ErrorCode.BAD_REQUEST, "The sequence number is out of range.");
       return;
     }
-    var mark =
-        new TopicCommand.Mark(
-            new MarkStored(request.topic(), request.name(), request.claim(), request.below()));
-    Callback<Done> propose =
-        done.delegateFailure(checked -> context.leadership().propose(mark, done));
     StoredEvidence evidence = request.evidence();
     if (evidence != null
         && context.topics().find(request.topic()) instanceof Result.Ok<Topic>(var topic)) {
+      ProducerHistory history = topic.producers().historyOf(request.name(), 0, KeyRange.SPACE);
       check(
-          topic, topic.producers().historyOf(request.name(), 0, KeyRange.SPACE), evidence, propose);
+          topic,
+          history,
+          evidence,
+          done.delegateFailure(
+              checked -> propose(request, evidence.endsNotSealedIn(history), done)));
     } else {
-      propose.ok(Done.DONE);
+      propose(request, Map.of(), done);
     }
+  }
+
+  private void propose(MarkStored request, Map<SegmentId, Long> ends, Callback<Done> done) {
+    var bare = new MarkStored(request.topic(), request.name(), request.claim(), request.below());
+    context.leadership().propose(new TopicCommand.Mark(bare, ends), done);
   }
 
   /**

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,10 @@ import org.jspecify.annotations.Nullable;
 public final class ProducerTable {
   /** The table in a snapshot. */
   public record Saved(
-      List<NamedProducer> names, List<SegmentProducers> segments, StepFunction forgottenThrough) {}
+      List<NamedProducer> names,
+      List<SegmentProducers> segments,
+      StepFunction forgottenThrough,
+      Map<Long, Long> reportedEnds) {}
 
   /** Stands for a time until the majority's clock has been read. */
   static final long UNDATED = Long.MAX_VALUE;
@@ -81,6 +85,10 @@ public final class ProducerTable {
   private final Map<ProducerId, ProducerId> namesById = new HashMap<>();
   private final Map<Long, Integer> namesByOwner = new HashMap<>();
   private final Deque<SegmentProducers> segments = new ArrayDeque<>(0);
+
+  /** For each active segment, by number, the position up to which names' reports rely on it. */
+  private final Map<Long, Long> reportedEnds = new TreeMap<>();
+
   private StepFunction forgottenThrough = StepFunction.NONE;
   private long steps;
   private long rows;
@@ -156,6 +164,15 @@ public final class ProducerTable {
     return Result.ok(Done.DONE);
   }
 
+  public void noteReported(long segment, long end) {
+    reportedEnds.merge(segment, end, Math::max);
+  }
+
+  /** A seal below this has lost records that the table takes to be stored. */
+  public long reportedEndOf(long segment) {
+    return reportedEnds.getOrDefault(segment, 0L);
+  }
+
   public Result<RecentBatches> recentBatchesOf(ProducerId name) {
     NamedProducer known = names.get(name);
     return known == null ? Result.failed(UNCLAIMED) : Result.ok(known.recentBatches());
@@ -196,6 +213,7 @@ public final class ProducerTable {
   }
 
   public void addSealed(long segment, KeyRange keys, Map<ProducerId, Long> lastSequences) {
+    reportedEnds.remove(segment);
     Map<ProducerId, Long> unnamed = new HashMap<>();
     lastSequences.forEach(
         (producer, last) -> {
@@ -215,6 +233,7 @@ public final class ProducerTable {
    * After a loss of acknowledged records, a producer's word no longer shows that they are stored.
    */
   public void doubtAcknowledged() {
+    reportedEnds.clear();
     List.copyOf(names.values()).forEach(named -> put(named.afterLoss()));
   }
 
@@ -305,7 +324,11 @@ public final class ProducerTable {
   }
 
   public Saved save() {
-    return new Saved(List.copyOf(names.values()), List.copyOf(segments), forgottenThrough);
+    return new Saved(
+        List.copyOf(names.values()),
+        List.copyOf(segments),
+        forgottenThrough,
+        new TreeMap<>(reportedEnds));
   }
 
   /**
@@ -336,13 +359,15 @@ public final class ProducerTable {
     return new Saved(
         names.values().stream().filter(NamedProducer::outlivesTopic).toList(),
         List.of(),
-        StepFunction.NONE);
+        StepFunction.NONE,
+        Map.of());
   }
 
   public void restore(Saved saved) {
     saved.names().forEach(this::add);
     saved.segments().forEach(this::add);
     forgottenThrough = saved.forgottenThrough();
+    reportedEnds.putAll(saved.reportedEnds());
   }
 
   long names() {

@@ -111,8 +111,9 @@ public sealed interface TopicCommand {
   record RaiseFloors(TopicName name, TopicId topic, Map<ProducerId, Long> lastSequences)
       implements TopicCommand {}
 
+  /** {@code ends} says how far the report relies on each segment that was still active. */
   @Tag(41)
-  record Mark(TopicRequest.MarkStored request) implements TopicCommand {}
+  record Mark(TopicRequest.MarkStored request, Map<SegmentId, Long> ends) implements TopicCommand {}
 
   /** With a {@code successor}, the name restarts if another batch has these numbers. */
   @Tag(43)

@@ -24,6 +24,7 @@ import dev.keel.protocol.topic.PossibleGap;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest.CompleteCopy;
 import dev.keel.protocol.wire.DataRequest.DeleteCopy;
+import dev.keel.protocol.wire.TopicRequest;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -259,7 +260,7 @@ public final class TopicStateMachine {
           find(claim.request().topic(), claim.topic()).then(topic -> producers.claim(topic, claim));
       case TopicCommand.RaiseFloors(var name, var id, var lastSequences) ->
           find(name, id).then(topic -> producers.raiseFloors(topic, lastSequences));
-      case TopicCommand.Mark(var mark) -> producers.mark(mark);
+      case TopicCommand.Mark(var mark, var ends) -> mark(mark, ends);
       case TopicCommand.Note note ->
           find(note.request().topic()).then(topic -> producers.note(topic, note));
       case TopicCommand.AgeProducers(var now, long uptime) -> {
@@ -436,8 +437,9 @@ public final class TopicStateMachine {
       notBeforeMillis =
           Math.max(
               notBeforeMillis, empty ? range.notBeforeMillis() : summary.lastTimestampMillis());
+      boolean lacksReported = summary.end() < topic.producers().reportedEndOf(range.id().number());
       topic.producers().addSealed(range.id().number(), range.keys(), summary.lastSequences());
-      if (range.reviving() || !finish.possibleGaps().isEmpty()) {
+      if (range.reviving() || lacksReported) {
         topic.producers().doubtAcknowledged();
       }
     }
@@ -555,6 +557,19 @@ public final class TopicStateMachine {
       }
     }
     return APPLIED;
+  }
+
+  /** A segment that has been sealed since the report was checked may have lost its records. */
+  private Result<Done> mark(TopicRequest.MarkStored report, Map<SegmentId, Long> ends) {
+    for (Map.Entry<SegmentId, Long> end : ends.entrySet()) {
+      Topic topic = find(end.getKey().topic());
+      if (topic == null || topic.rangeOf(end.getKey()).isEmpty()) {
+        return Result.refused(
+            ErrorCode.UNAVAILABLE, "A segment was sealed while its producer reported.");
+      }
+      topic.producers().noteReported(end.getKey().number(), end.getValue());
+    }
+    return producers.mark(report);
   }
 
   private static boolean areExactly(

@@ -19,8 +19,9 @@ final class EvidenceTracker {
     return new StoredEvidence(sealed, List.copyOf(since.values()));
   }
 
-  void acknowledged(SegmentLocation by, long sequence) {
-    since.put(by.segment(), new LastAcknowledged(by.segment(), by.start(), by.range(), sequence));
+  void acknowledged(SegmentLocation by, long sequence, long end) {
+    since.put(
+        by.segment(), new LastAcknowledged(by.segment(), by.start(), by.range(), sequence, end));
   }
 
   /** Whether a look-up's history has all that the {@code active} segments' predecessors took. */

@@ -173,8 +173,8 @@ final class NamedSequence {
   }
 
   /** Call it before the records are {@linkplain #acknowledged acknowledged}. */
-  void noteStored(SegmentLocation in, long sequence) {
-    stored.acknowledged(in, sequence);
+  void noteStored(SegmentLocation in, long sequence, long end) {
+    stored.acknowledged(in, sequence, end);
   }
 
   /** Call it before any record is settled by this history. */

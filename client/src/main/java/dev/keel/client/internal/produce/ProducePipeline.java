@@ -206,8 +206,9 @@ final class ProducePipeline {
       hasSucceeded = true;
       accumulator.resetBackoff();
     }
-    accumulator.noteStored(location, records.getLast().sequence);
     List<Long> duplicates = appended.duplicates();
+    long end = appended.position() + records.size() - duplicates.size();
+    accumulator.noteStored(location, records.getLast().sequence, end);
     int nextDuplicate = 0;
     long position = appended.position();
     for (PendingRecord record : records) {

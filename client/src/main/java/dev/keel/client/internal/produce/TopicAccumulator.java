@@ -133,10 +133,10 @@ final class TopicAccumulator {
     failures = 0;
   }
 
-  /** A writer has acknowledged a batch that ends with this number. */
-  void noteStored(SegmentLocation in, long sequence) {
+  /** A writer has acknowledged a batch that ends with this number, and before this position. */
+  void noteStored(SegmentLocation in, long sequence, long end) {
     if (named != null) {
-      named.noteStored(in, sequence);
+      named.noteStored(in, sequence, end);
     }
   }
 
