@@ -152,7 +152,7 @@ public final class CopyAuditor {
   }
 
   private void endPass() {
-    if (passIncomplete) {
+    if (passIncomplete || (isGivenUp && inFlight)) {
       beginPass();
     } else if (isGivenUp) {
       release.await();
@@ -197,7 +197,7 @@ public final class CopyAuditor {
           (segment, done) -> asked.add(new Asked(segment, done)),
           result -> {
             passIncomplete |= result instanceof Result.Failed;
-            if (isGivenUp && !passIncomplete) {
+            if (isGivenUp && !passIncomplete && page.size() == COPIES_AT_ONCE) {
               listPage(ofPass, page.getLast());
             } else {
               schedulePage(ofPass, page.getLast());
