@@ -14,7 +14,7 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'keel_awaited_broker{broker="gamma",job="keel"}', values: _x21 1+0x19}
+      - {series: 'keel_broker_condition{condition="waiting",job="keel"}', values: 0+0x20 1+0x19}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 20m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

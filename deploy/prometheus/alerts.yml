@@ -81,14 +81,15 @@ groups:
             again, or add new ones in their zone.
 
       - alert: KeelWaitingForBroker
-        expr: max by (job, broker) (keel_awaited_broker) > 0
+        expr: max by (job) (keel_broker_condition{condition="waiting"}) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: 'Some topics and groups are stopped until broker {{ $labels.broker }} returns.'
+          summary: 'Some topics and groups are stopped until an absent broker returns.'
           description: >-
-            Another broker lost power or was restored meanwhile, so this one may have the only copy of some writes. Start
-            it with its disk, and nothing is lost. If it is gone for good, see `keel cluster give-up`.
+            Another broker lost power or was restored meanwhile, so the absent one may have the only copy of some writes.
+            `keel cluster status` names it. Start it with its disk, and nothing is lost. If it is gone for good, see
+            `keel cluster give-up`.
 
       - alert: KeelUnderReplicated
         expr: sum by (job) (keel_under_replicated_segments) > 0

@@ -126,7 +126,8 @@ public final class BrokerNode {
             settings.seeds(),
             settings.zone(),
             settings.kafka());
-    var localDisk = new LocalDisk(identity, disk, diskLoop, watermarkTracker, tenure, givenUp);
+    var localDisk =
+        new LocalDisk(identity, disk, runDirectory, diskLoop, watermarkTracker, tenure, givenUp);
 
     var lastAudit = new LastAudit(disk, diskLoop);
     var proof = new MajorityProof();

@@ -34,6 +34,7 @@ public final class AccessListStore {
   private final Loop diskLoop;
   private final AtomicReference<@Nullable AccessList> unsaved = new AtomicReference<>();
   private final UnconfirmedRevocations unconfirmed;
+  private Runnable onChange = () -> {};
   private AccessList current;
   private AccessList.Version version;
 
@@ -56,6 +57,10 @@ public final class AccessListStore {
     if (!inUse) {
       loop.execute(() -> loop.schedule(PEER_WAIT, this::beginUse));
     }
+  }
+
+  void onChange(Runnable listener) {
+    onChange = listener;
   }
 
   public boolean isEnforced() {
@@ -104,6 +109,7 @@ public final class AccessListStore {
     if (version.lacksSomeOf(merged.version())) {
       current = merged;
       version = merged.version();
+      onChange.run();
       if (inUse) {
         authenticator.update(merged);
       }

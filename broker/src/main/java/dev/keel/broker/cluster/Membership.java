@@ -3,6 +3,7 @@ package dev.keel.broker.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.access.AccessListStore;
+import dev.keel.broker.access.RevocationRefresh;
 import dev.keel.broker.cluster.bootstrap.BrokerRegistration;
 import dev.keel.broker.cluster.bootstrap.ClusterInitializer;
 import dev.keel.broker.cluster.bootstrap.RollbackWitness;
@@ -126,6 +127,7 @@ public final class Membership {
   private final Runnable restart;
   private final GivenUpDisks givenUp;
   private final DiskGiveUp giveUp;
+  private final RevocationRefresh revocations;
   private final LocalTenure tenure;
   private final ProofHandover handover;
   private final TenureStart tenureStart;
@@ -239,6 +241,8 @@ public final class Membership {
     rollbackCheck.whenPassed(tenureStart::beginCountdown);
     giveUp = new DiskGiveUp(givenUp, members, rosterPeers, calls);
     followGiveUps();
+    revocations = new RevocationRefresh(accessList, identity, localDisk.runDirectory());
+    declare(declared);
 
     var restore = new DeclaredRestore(localDisk.disk());
     isDeclaredCopy = restore.isPending();
@@ -315,9 +319,9 @@ public final class Membership {
     onMustStop.accept(reason);
   }
 
-  /** Whether every broker that has heard of some revocation may be away, or have lost its disk. */
+  /** Whether every broker that has heard of some revocation may be away, or have lost writes. */
   public boolean mayHaveForgottenRevocations() {
-    return accessList.isEnforced() && rosterPeers.isQuorumOnlyWithNewDisks();
+    return accessList.isEnforced() && rosterPeers.mayHaveForgottenRevocations();
   }
 
   public IsolationDetector isolationDetector() {
@@ -341,7 +345,8 @@ public final class Membership {
     members.declare(
         condition
             .withDegraded(condition.degraded() || minorityDetector.inMinority())
-            .withAwaited(awaited));
+            .withAwaited(awaited)
+            .withUnsureOfRevocations(revocations.isPending()));
   }
 
   /** Gossips the silent disks that this broker's replica sets are waiting for. */
@@ -519,6 +524,7 @@ public final class Membership {
     isolationDetector.runRound();
     sampler.runRound(minorityDetector.inMinority());
     antiEntropy.runRound();
+    revocations.runRound(gossipMessenger::askRootForRevocations, () -> declare(declared));
     rollbackCheck.askRemainingPeers();
     // A rolled-back disk must not take its broker id back from its successor.
     if (rollbackCheck.hasPassed() && !givenUp.contains(identity.disk())) {

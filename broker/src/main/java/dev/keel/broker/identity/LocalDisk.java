@@ -2,6 +2,7 @@ package dev.keel.broker.identity;
 
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.Loop;
+import dev.keel.runtime.RunDirectory;
 
 /**
  * This broker's disk.
@@ -11,6 +12,7 @@ import dev.keel.runtime.Loop;
 public record LocalDisk(
     DiskIdentity identity,
     Disk disk,
+    RunDirectory runDirectory,
     Loop diskLoop,
     WatermarkTracker watermarkTracker,
     LocalTenure tenure,

@@ -95,21 +95,34 @@ public final class RosterPeers {
   }
 
   /**
-   * Whether some broker has come back with a new disk, and those that have kept theirs are no
-   * quorum. Then nobody here need remember what an earlier quorum was told.
+   * Whether nobody here need remember a revocation that a quorum once saved. That is so if the
+   * brokers that have kept their disks are no quorum, or are one only with a disk, or a zone, that
+   * may have been restored. Keel allows for one of those faults at a time.
    */
-  public boolean isQuorumOnlyWithNewDisks() {
+  public boolean mayHaveForgottenRevocations() {
     ClusterMap map = saved.current();
-    if (map == null || roster().stream().allMatch(entry -> diskOf(entry).equals(entry.disk()))) {
+    if (map == null) {
       return false;
     }
-    Set<BrokerId> kept =
-        roster().stream()
-            .filter(
-                entry -> diskOf(entry).equals(entry.disk()) && (isSelf(entry) || isAlive(entry)))
-            .map(Broker::id)
-            .collect(Collectors.toSet());
-    return !isQuorumOf(map.roster(), map, entry -> kept.contains(entry.id()));
+    Predicate<Broker> hasOwnDisk = entry -> diskOf(entry).equals(entry.disk());
+    Predicate<Broker> kept = hasOwnDisk.and(entry -> isSelf(entry) || isAlive(entry));
+    if (!roster().stream().allMatch(hasOwnDisk)) {
+      return !isQuorumOf(roster(), map, kept);
+    }
+    return roster().stream()
+        .filter(kept.and(this::isUnsureOfRevocations))
+        .collect(
+            Collectors.groupingBy(
+                entry -> Objects.<Object>requireNonNullElse(entry.zone(), entry.id()),
+                Collectors.toSet()))
+        .values()
+        .stream()
+        .anyMatch(zone -> !isQuorumOf(roster(), map, kept.and(entry -> !zone.contains(entry))));
+  }
+
+  private boolean isUnsureOfRevocations(Broker entry) {
+    MemberState state = members.ofAny(entry.disk());
+    return state != null && state.condition().unsureOfRevocations();
   }
 
   /** {@link #isQuorum} as it is now, for other loops too. There must be a cluster. */

@@ -33,7 +33,7 @@ public final class StateMetrics {
     conditions =
         metrics.gauge(
             "broker_condition",
-            "1 while this broker is in a minority, degraded, full or stopping.",
+            "1 while this broker is in a minority, degraded, full, stopping, or waiting for another.",
             "condition");
     awaited =
         metrics.gauge(
@@ -73,6 +73,7 @@ public final class StateMetrics {
     BrokerLiveness seen = view.liveness().get(self);
     BrokerCondition condition = seen == null ? BrokerCondition.HEALTHY : seen.condition();
     awaited.clear();
+    conditions.labelValues("waiting").set(condition.awaited().isEmpty() ? 0 : 1);
     view.namesOf(condition.awaited()).forEach(name -> awaited.labelValues(name.value()).set(1));
     conditions.labelValues("minority").set(view.inMinority() ? 1 : 0);
     conditions.labelValues("degraded").set(condition.degraded() ? 1 : 0);

@@ -114,6 +114,7 @@ final class MembershipNode {
             new LocalDisk(
                 identity,
                 machine.disk(),
+                machine.runDirectory(),
                 diskLoop,
                 watermarkTracker,
                 tenure,

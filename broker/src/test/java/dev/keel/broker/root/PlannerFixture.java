@@ -136,7 +136,14 @@ final class PlannerFixture {
       DiskId disk = broker.disk();
       BrokerCondition condition =
           new BrokerCondition(
-              false, false, degraded.contains(disk), full.contains(disk), false, 0, List.of());
+              false,
+              false,
+              degraded.contains(disk),
+              full.contains(disk),
+              false,
+              0,
+              List.of(),
+              false);
       liveness.put(
           disk,
           new BrokerLiveness(

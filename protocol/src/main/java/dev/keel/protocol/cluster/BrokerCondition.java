@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * A running broker's fitness for work, as it reports that by gossip. It steers work away from that
- * broker, and no answer's rightness rests on it.
+ * broker, and no record's safety rests on it.
  *
  * @param stopping it has been asked to stop, and waits for its work to be taken over
  * @param slow it is somewhat slow, as every broker is when the whole cluster is overloaded
@@ -14,6 +14,7 @@ import java.util.List;
  * @param writeLoad what its writers take in, as {@link WriteLoads} counts it
  * @param awaited the silent disks that its replica sets wait for, since a replica that does answer
  *     may have lost writes
+ * @param unsureOfRevocations it checks access tokens, and has not heard the root since it started
  */
 public record BrokerCondition(
     boolean stopping,
@@ -22,16 +23,23 @@ public record BrokerCondition(
     boolean full,
     boolean fullForMetadata,
     int writeLoad,
-    List<DiskId> awaited) {
+    List<DiskId> awaited,
+    boolean unsureOfRevocations) {
   public static final BrokerCondition HEALTHY =
-      new BrokerCondition(false, false, false, false, false, 0, List.of());
+      new BrokerCondition(false, false, false, false, false, 0, List.of(), false);
 
   public BrokerCondition withDegraded(boolean isDegraded) {
     return new BrokerCondition(
-        stopping, slow, isDegraded, full, fullForMetadata, writeLoad, awaited);
+        stopping, slow, isDegraded, full, fullForMetadata, writeLoad, awaited, unsureOfRevocations);
   }
 
   public BrokerCondition withAwaited(List<DiskId> disks) {
-    return new BrokerCondition(stopping, slow, degraded, full, fullForMetadata, writeLoad, disks);
+    return new BrokerCondition(
+        stopping, slow, degraded, full, fullForMetadata, writeLoad, disks, unsureOfRevocations);
+  }
+
+  public BrokerCondition withUnsureOfRevocations(boolean unsure) {
+    return new BrokerCondition(
+        stopping, slow, degraded, full, fullForMetadata, writeLoad, awaited, unsure);
   }
 }

@@ -43,7 +43,7 @@ public final class Authenticator {
   public static final Failure TOO_FEW_DISKS =
       Failure.refused(
           ErrorCode.UNAVAILABLE,
-          "Too many brokers are down or have lost their disks, so a revocation may have been forgotten: start the others, or use the bootstrap token.");
+          "Too many brokers are down or may have lost writes, so a revocation may have been forgotten: start the others, or use the bootstrap token.");
 
   public static final Failure OUT_OF_TOUCH =
       Failure.refused(

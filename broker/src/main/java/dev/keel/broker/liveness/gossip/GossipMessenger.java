@@ -319,9 +319,9 @@ public final class GossipMessenger {
     }
   }
 
-  private void askRootForRevocations(Callback<AccessList.Update> done) {
+  public void askRootForRevocations(Callback<AccessList.Update> done) {
     LeaderHint root = members.leaderOf(VnodeId.ROOT);
-    MemberState leader = root == null ? null : members.of(root.leader());
+    MemberState leader = root == null ? null : members.ofAny(root.leader());
     if (leader == null || !hasPassedCheck.getAsBoolean()) {
       done.refuse(ErrorCode.UNAVAILABLE, "This broker knows of no leader of its root.");
     } else {

@@ -80,8 +80,13 @@ public final class MemberList {
     return others.get(disk);
   }
 
+  /** The same, but this broker is found too. */
+  public @Nullable MemberState ofAny(DiskId disk) {
+    return disk.equals(self.disk()) ? self : others.get(disk);
+  }
+
   public boolean isUp(DiskId disk) {
-    MemberState known = disk.equals(self.disk()) ? self : others.get(disk);
+    MemberState known = ofAny(disk);
     return known != null && known.isUp();
   }
 

@@ -107,7 +107,8 @@ public final class HealthMonitor {
             data.full(),
             data.fullForMetadata(),
             data.writeLoad(),
-            List.of());
+            List.of(),
+            false);
     if (now.degraded() && !condition.degraded()) {
       LOG.warn(
           "This broker keeps stalling, or its disk or network is slow, so it asks others to take its work.");

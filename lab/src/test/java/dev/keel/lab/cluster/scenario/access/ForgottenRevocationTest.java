@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.common.ErrorCode;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.simulator.Drive;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,50 @@ class ForgottenRevocationTest {
       assertThat(secured.answerOf(broker, revoked)).isEqualTo(ErrorCode.UNAUTHENTICATED);
       assertThat(secured.answerOf(broker, valid)).isNull();
     }
+  }
+
+  @Test
+  void ifItsDiskWasRestoredTheyServeNoTokenUntilAnotherIsBack() {
+    SecuredCluster secured = new SecuredCluster(3);
+    SimCluster cluster = secured.cluster;
+    String revoked = secured.create("old", "describe:cluster");
+    String valid = secured.create("new", "describe:cluster");
+    cluster.runFor(SecuredCluster.SPREAD);
+    SimBroker missing = cluster.brokers().get(0);
+    SimBroker restored = cluster.brokers().get(1);
+    SimBroker absent = cluster.brokers().get(2);
+    missing.machine().kill();
+    Drive.Copy snapshot = restored.machine().drive().copy();
+    secured.revoke("old");
+    absent.machine().kill();
+    restored.machine().drive().restore(snapshot);
+
+    missing.start();
+    restored.start();
+    for (int second = 0; second < 20; second++) {
+      cluster.runFor(Duration.ofSeconds(1));
+      assertThat(secured.answerOf(missing, revoked)).isNotNull();
+      assertThat(secured.answerOf(restored, revoked)).isNotNull();
+    }
+
+    absent.start();
+    cluster.runFor(Duration.ofSeconds(15));
+    assertThat(secured.answerOf(missing, revoked)).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    assertThat(secured.answerOf(missing, valid)).isNull();
+  }
+
+  @Test
+  void aKillOfOneOfTheLastTwoBrokersLeavesTokensWorking() {
+    SecuredCluster secured = new SecuredCluster(3);
+    String valid = secured.create("new", "describe:cluster");
+    List<SimBroker> brokers = secured.cluster.brokers();
+    brokers.get(2).machine().cutPower();
+
+    brokers.get(1).restart();
+    secured.cluster.runFor(SecuredCluster.SPREAD);
+
+    assertThat(secured.answerOf(brokers.get(0), valid)).isNull();
+    assertThat(secured.answerOf(brokers.get(1), valid)).isNull();
   }
 
   /** Most of the root's five replicas stay away, so its log cannot tell them. */
