@@ -13,6 +13,17 @@ groups:
             it names, with their disks. If it says that the cluster is serving, Prometheus cannot scrape a broker that
             leads vnodes.
 
+      - alert: KeelWaitingForBroker
+        expr: max by (job) (keel_broker_condition{condition="waiting"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: 'Some topics and groups are stopped until an absent broker returns.'
+          description: >-
+            Another broker lost power or was restored meanwhile, so the absent one may have the only copy of some writes.
+            `keel cluster status` names it. Start it with its disk, and nothing is lost. If it is gone for good, see
+            `keel cluster give-up`.
+
       - alert: KeelRangeOffline
         expr: sum by (job) (keel_offline_topics) > 0
         for: 30s
@@ -79,17 +90,6 @@ groups:
             Their data is being rebuilt on others, after which they leave the roster and this alert ends. It does not
             end if there is nowhere to rebuild, as with three brokers or a whole zone lost. Then start the brokers
             again, or add new ones in their zone.
-
-      - alert: KeelWaitingForBroker
-        expr: max by (job) (keel_broker_condition{condition="waiting"}) > 0
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: 'Some topics and groups are stopped until an absent broker returns.'
-          description: >-
-            Another broker lost power or was restored meanwhile, so the absent one may have the only copy of some writes.
-            `keel cluster status` names it. Start it with its disk, and nothing is lost. If it is gone for good, see
-            `keel cluster give-up`.
 
       - alert: KeelUnderReplicated
         expr: sum by (job) (keel_under_replicated_segments) > 0

@@ -54,8 +54,9 @@ class RestoredImageIT {
     publish(400, 401);
     cluster.restart(HOLDER);
 
-    operator.awaitOutput("cluster status", "ORPHANED TAIL");
-    assertThat(operator.run("orphans export arrivals").stdout()).contains(values(200, 400));
+    String status = operator.awaitOutput("cluster status", "ORPHANED TAIL").stdout();
+    String tail = status.replaceFirst("(?s).*ORPHANED TAIL[^\n]*\n(\\S+).*", "$1");
+    assertThat(operator.run("orphans export " + tail).stdout()).contains(values(200, 400));
   }
 
   private void restoreWhileTheHolderIsDown(boolean wholeMachine) throws IOException {
