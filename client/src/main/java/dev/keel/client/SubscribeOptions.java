@@ -35,7 +35,7 @@ public record SubscribeOptions(
    */
   public record DeadLetter(String topic, int attempts) {
     public DeadLetter {
-      NameRules.require("topic", topic);
+      NameRules.requireTopic(topic);
       if (attempts < 1) {
         throw KeelException.refused(ErrorCode.BAD_REQUEST, "Give a record at least one attempt.");
       }

@@ -149,7 +149,7 @@ final class ProduceResponder {
 
   private DecodedBatch decode(String topic, PartitionProduceData partition, BatchDecoder decoder) {
     try {
-      NameRules.require("topic", topic);
+      NameRules.requireTopic(topic);
     } catch (KeelException badName) {
       throw new InvalidTopicException(badName.getMessage());
     }

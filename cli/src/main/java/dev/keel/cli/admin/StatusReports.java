@@ -24,6 +24,7 @@ import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.OfflineRange;
 import dev.keel.protocol.topic.TopicDescription;
+import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.VnodeStatus;
 import java.util.List;
 import java.util.Locale;
@@ -154,7 +155,7 @@ final class StatusReports {
   private static String retentionAdvice(TopicDescription topic) {
     return topic.retentionPaused()
         ? "\nRetention is paused, since a recovery may have brought back an old one. If it is right: keel topic resume-retention "
-            + topic.name()
+            + arguments(topic.name(), "")
         : "";
   }
 
@@ -187,8 +188,12 @@ final class StatusReports {
         + offline
         + "\nStart a lost broker with its disk, and nothing is lost. If they are off for good, give up\n"
         + "the records that only they had: keel topic revive "
-        + topic.name()
-        + " --accept-loss";
+        + arguments(topic.name(), " --accept-loss");
+  }
+
+  /** A name that begins with a dash would be taken for a flag. */
+  private static String arguments(TopicName topic, String flags) {
+    return topic.value().startsWith("-") ? (flags + " -- " + topic).strip() : topic + flags;
   }
 
   private static String replica(DiskId disk, ClusterView view) {

@@ -100,7 +100,7 @@ function offlineNotice({ name, offline }) {
   return notice(
     "bad",
     `Offline: ${plural(offline.length, "range")} with two replicas lost.`,
-    `Start a lost broker with its disk, and nothing is lost. Otherwise see keel topic describe ${name}.`,
+    `Start a lost broker with its disk, and nothing is lost. Otherwise see keel topic describe ${name.startsWith("-") ? "-- " : ""}${name}.`,
   );
 }
 

@@ -9,7 +9,7 @@ public record NamePattern(String text, boolean prefix) {
 
   public NamePattern {
     if (!(prefix && text.isEmpty())) {
-      NameRules.require("topic or group", text);
+      NameRules.requirePrefix(text);
     }
   }
 

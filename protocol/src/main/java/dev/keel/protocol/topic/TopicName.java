@@ -3,7 +3,7 @@ package dev.keel.protocol.topic;
 /** A topic's name, which also decides its vnode. */
 public record TopicName(String value) implements Comparable<TopicName> {
   public TopicName {
-    NameRules.require("topic", value);
+    NameRules.requireTopic(value);
   }
 
   @Override

@@ -49,7 +49,7 @@ public final class KeelSubscriber implements Subscriber {
   /** Throws a {@link KeelException} unless a subscription with these arguments can work. */
   public static void checkArguments(String group, List<String> topics, SubscribeOptions options) {
     NameRules.require("group", group);
-    topics.forEach(topic -> NameRules.require("topic", topic));
+    topics.forEach(topic -> NameRules.requireTopic(topic));
     if (topics.isEmpty()) {
       throw KeelException.refused(ErrorCode.BAD_REQUEST, "Subscribe to at least one topic.");
     }
