@@ -142,6 +142,12 @@ public enum Mark {
 
   /** An assignment came to a member that had a later token already. */
   MEMBER_IGNORES_A_LATE_ASSIGNMENT,
+
+  /** A writer refused a Kafka listener's batch, since it had seen a later leader's. */
+  WRITER_REFUSED_ENDED_LEADER_EPOCH,
+
+  /** A vnode gave a Kafka listener no segment, since its epoch had ended. */
+  VNODE_REFUSED_ENDED_LEADER_EPOCH,
   ;
 
   // A simulation runs on one thread, so its counts need no lock and mix with no other's.

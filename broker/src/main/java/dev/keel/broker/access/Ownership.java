@@ -6,6 +6,7 @@ import dev.keel.protocol.wire.GroupRequest.Join;
 import dev.keel.protocol.wire.Request;
 import dev.keel.protocol.wire.TopicRequest.ClaimName;
 import dev.keel.protocol.wire.TopicRequest.CreateTopic;
+import dev.keel.protocol.wire.TopicRequest.ElectListener;
 import dev.keel.protocol.wire.TopicRequest.Locate;
 import dev.keel.protocol.wire.TopicRequest.MarkStored;
 import dev.keel.protocol.wire.TopicRequest.NoteBatch;
@@ -27,9 +28,9 @@ final class Ownership {
     Request<?> owned =
         switch (request) {
           case Produce produce -> produce.from(owned(produce.producer(), owner));
-          case Locate(var topic, var id, var from, var suspects, var producer, var group)
+          case Locate(var topic, var id, var from, var suspects, var producer, var group, var epoch)
               when producer != null ->
-              new Locate(topic, id, from, suspects, owned(producer, owner), group);
+              new Locate(topic, id, from, suspects, owned(producer, owner), group, epoch);
           case ClaimName claim ->
               new ClaimName(
                   claim.topic(), owned(claim.name(), owner), claim.first(), claim.rules(), owner);
@@ -40,6 +41,13 @@ final class Ownership {
               new MarkStored(topic, owned(name, owner), claim, below, evidence);
           case NoteBatch(var topic, var name, var batch, long incarnation) ->
               new NoteBatch(topic, owned(name, owner), batch, incarnation);
+          case ElectListener elect ->
+              new ElectListener(
+                  elect.topic(),
+                  owned(elect.name(), owner),
+                  elect.candidate(),
+                  elect.condition(),
+                  owner);
           default -> request;
         };
     return (Request<R>) owned;

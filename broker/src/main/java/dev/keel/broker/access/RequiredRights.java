@@ -97,6 +97,9 @@ final class RequiredRights {
     return switch (request) {
       case DataRequest.Produce produce -> {
         TopicName topic = writtenTopics.apply(produce.segment());
+        if (topic != null && produce.leaderEpoch() != null) {
+          yield Requirement.of(on(topic, PRODUCE), on(topic, ADMIN));
+        }
         yield topic == null ? NOT_WRITER : produceAs(produce.producer(), topic);
       }
       case BetweenBrokers internal -> BROKERS_ONLY;
@@ -116,6 +119,7 @@ final class RequiredRights {
       case TopicRequest.ClaimName claim -> produceAs(claim.name(), topic);
       case TopicRequest.NoteBatch note -> produceAs(note.name(), topic);
       case TopicRequest.MarkStored mark -> produceAs(mark.name(), topic);
+      case TopicRequest.ElectListener elect -> Requirement.of(on(topic, PRODUCE), on(topic, ADMIN));
       case TopicRequest.Resolve resolve -> Requirement.of(on(topic, CONSUME));
       case TopicRequest.SkipMissing skip -> Requirement.of(on(topic, CONSUME));
       case TopicRequest.CheckAcknowledged check -> Requirement.of(on(topic, CONSUME));
@@ -170,6 +174,7 @@ final class RequiredRights {
   private static Requirement ofVnode(VnodeRequest.ById<?> request) {
     return switch (request) {
       case VnodeRequest.ListTopics list -> ANY_TOKEN;
+      case VnodeRequest.ListLeaderEpochs list -> Requirement.of(Permission.cluster(ADMIN));
       case VnodeRequest.ListGroups list -> ANY_TOKEN;
       case VnodeRequest.SearchTopics search -> ANY_TOKEN;
       case VnodeRequest.SearchGroups search ->

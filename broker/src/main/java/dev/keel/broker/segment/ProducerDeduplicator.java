@@ -10,6 +10,7 @@ import dev.keel.protocol.record.RecordPacker;
 import dev.keel.protocol.record.RecordScanner;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.LeaderEpoch;
 import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.wire.DataRequest.Produce;
@@ -61,6 +62,9 @@ final class ProducerDeduplicator {
   /** The highest {@link NameClaim#floor} under which each name's records were accepted, if any. */
   private final Map<ProducerId, Long> floors = new HashMap<>();
 
+  /** The highest number that has come in each {@link LeaderEpoch#series}. */
+  private final Map<ProducerId, Long> leaderEpochs = new HashMap<>();
+
   /** The producers that have sent since {@link #recentSinceMillis}. */
   private final Set<ProducerId> recent = new HashSet<>();
 
@@ -100,6 +104,12 @@ final class ProducerDeduplicator {
       long[] hashes = validate(request, packed);
       if (request.sequences()[0] < floors.getOrDefault(producer, 0L)) {
         return Result.failed(NameClaim.NUMBER_PASSED);
+      }
+      LeaderEpoch epoch = request.leaderEpoch();
+      if (epoch != null
+          && leaderEpochs.merge(epoch.series(), epoch.number(), Math::max) > epoch.number()) {
+        Mark.WRITER_REFUSED_ENDED_LEADER_EPOCH.reach();
+        return Result.failed(LeaderEpoch.ENDED);
       }
       accepted.put(producer, Math.max(last, request.sequences()[hashes.length - 1]));
       recent.add(producer);

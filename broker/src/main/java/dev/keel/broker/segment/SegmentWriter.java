@@ -145,10 +145,12 @@ final class SegmentWriter implements SegmentTail {
     Callback<ProducerDeduplicator.NewRecords> taken =
         done.delegateFailure(
             newRecords -> {
-              var appended = new Produce.Appended(end, newRecords.duplicates());
+              long position = end;
               if (newRecords.count() > 0) {
                 append(request, newRecords, nowMillis);
               }
+              var appended =
+                  new Produce.Appended(position, newRecords.duplicates(), lastTimestampMillis);
               // A duplicate waits too, so that it is acknowledged only once its original is.
               awaitCommit(
                   newRecords.records().length(), done.delegateFailure(ok -> done.ok(appended)));

@@ -30,6 +30,7 @@ import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.protocol.wire.VnodeRequest.ConfirmFetches;
 import dev.keel.protocol.wire.VnodeRequest.Inspect;
 import dev.keel.protocol.wire.VnodeRequest.ListGroups;
+import dev.keel.protocol.wire.VnodeRequest.ListLeaderEpochs;
 import dev.keel.protocol.wire.VnodeRequest.ListTopics;
 import dev.keel.protocol.wire.VnodeRequest.Listing;
 import dev.keel.protocol.wire.VnodeRequest.ReportDamage;
@@ -210,6 +211,11 @@ final class VnodeLeader {
           read(
               list.replyTo(done),
               () -> new Listing(topics.all().stream().map(topic -> topic.name().value()).toList()));
+      case ListLeaderEpochs list ->
+          read(
+              list.replyTo(done),
+              () ->
+                  new ListLeaderEpochs.Epochs(topics.producers().leaderEpochsByTopic(list.name())));
       case ListGroups list ->
           read(
               list.replyTo(done),

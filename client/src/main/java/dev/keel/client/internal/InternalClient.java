@@ -16,6 +16,7 @@ import dev.keel.client.Subscriber;
 import dev.keel.client.internal.admin.AccessTokenAdmin;
 import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.KeelAdmin;
+import dev.keel.client.internal.admin.LeaderEpochs;
 import dev.keel.client.internal.group.GroupCalls;
 import dev.keel.client.internal.group.Heartbeats;
 import dev.keel.client.internal.group.KeelConsumer;
@@ -162,6 +163,10 @@ public final class InternalClient implements KeelClient {
 
   public BatchNotes batchNotes(String topic, ProducerOptions options, NameTerms terms) {
     return new BatchNotes(session, topic, options, terms);
+  }
+
+  public LeaderEpochs leaderEpochs(String kafkaClientId, @Nullable String owner) {
+    return new LeaderEpochs(session, kafkaClientId, owner);
   }
 
   /** The ranges that have any of these keys, and a writer. */

@@ -2,10 +2,13 @@ package dev.keel.protocol.cluster;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +61,20 @@ public record ClusterView(
         .filter(BrokerLiveness::up)
         .flatMap(broker -> broker.condition().awaited().stream())
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** The Kafka listeners that may lead: their brokers are up, and not suspected or stopping. */
+  public Stream<Address> fitKafkaListeners() {
+    return kafkaListeners(seen -> seen.up() && !seen.suspected() && !seen.condition().stopping());
+  }
+
+  public Stream<Address> kafkaListeners(Predicate<BrokerLiveness> chosen) {
+    return map.roster().stream()
+        .filter(
+            broker -> Optional.ofNullable(liveness.get(broker.disk())).filter(chosen).isPresent())
+        .map(Broker::kafka)
+        .filter(Objects::nonNull)
+        .map(KafkaEndpoint::address);
   }
 
   public boolean isUp(DiskId disk) {

@@ -19,6 +19,7 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.AcknowledgedEnd;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.CopySummary;
+import dev.keel.protocol.segment.LeaderEpoch;
 import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Segment;
@@ -40,6 +41,7 @@ public sealed interface DataRequest<R> extends Request<R> {
    * @param sequences the producer's number for each record, rising, from 1
    * @param flags the {@link BatchFlags} of {@code records}
    * @param claim set if {@code producer} is a name
+   * @param leaderEpoch set for the records of a Kafka producer without idempotence
    */
   @SuppressWarnings("ArrayRecordComponent")
   // Never compared, and boxing would cost on every record.
@@ -51,15 +53,17 @@ public sealed interface DataRequest<R> extends Request<R> {
       long[] sequences,
       Bytes records,
       int flags,
-      @Nullable NameClaim claim)
+      @Nullable NameClaim claim,
+      @Nullable LeaderEpoch leaderEpoch)
       implements DataRequest<Produce.Appended> {
     /**
      * Where the records lie.
      *
      * @param position that of the first new record; the other new ones follow it one by one
      * @param duplicates the numbers, rising, of the records that were stored already
+     * @param timestampMillis that of the new records
      */
-    public record Appended(long position, List<Long> duplicates) {}
+    public record Appended(long position, List<Long> duplicates, long timestampMillis) {}
 
     /** A batch of several records is no larger than this. */
     public static final int MAX_BYTES = 1 << 20;
@@ -67,11 +71,11 @@ public sealed interface DataRequest<R> extends Request<R> {
     /** An unnamed producer's batch that is not compressed. */
     public Produce(
         SegmentId segment, ProducerId producer, long previous, long[] sequences, Bytes records) {
-      this(segment, producer, previous, sequences, records, BatchFlags.NONE, null);
+      this(segment, producer, previous, sequences, records, BatchFlags.NONE, null, null);
     }
 
     public Produce from(ProducerId other) {
-      return new Produce(segment, other, previous, sequences, records, flags, claim);
+      return new Produce(segment, other, previous, sequences, records, flags, claim, leaderEpoch);
     }
 
     /** The identity under which the records are stored. */
@@ -85,7 +89,14 @@ public sealed interface DataRequest<R> extends Request<R> {
           .map(
               small ->
                   new Produce(
-                      segment, producer, previous, sequences, small, BatchFlags.ZSTD, claim))
+                      segment,
+                      producer,
+                      previous,
+                      sequences,
+                      small,
+                      BatchFlags.ZSTD,
+                      claim,
+                      leaderEpoch))
           .orElse(this);
     }
   }

@@ -1,10 +1,13 @@
 package dev.keel.protocol.wire;
 
 import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
 import dev.keel.common.TopicSettings;
 import dev.keel.common.TopicSize;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.KafkaEndpoint;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cursor.SignedEnd;
 import dev.keel.protocol.cursor.StartPosition;
@@ -13,6 +16,7 @@ import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.LastNamedBatch;
+import dev.keel.protocol.segment.LeaderEpoch;
 import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.ProducerHistory;
@@ -142,6 +146,7 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
    * @param suspects active segments whose writers have just failed the caller
    * @param producer the caller, if it is a producer and so needs its history
    * @param group the caller's, if it is a member, and so passes what was skipped for its group
+   * @param leaderEpoch if set, the request fails with {@code CONFLICT} once that has ended
    */
   @Tag(210)
   record Locate(
@@ -150,7 +155,8 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
       StepFunction from,
       List<SegmentId> suspects,
       @Nullable ProducerId producer,
-      @Nullable GroupName group)
+      @Nullable GroupName group,
+      @Nullable LeaderEpoch leaderEpoch)
       implements TopicRequest<Locate.Locations> {
     /** Suspects are only hints, and each is sought among the topic's ranges. */
     public Locate {
@@ -163,7 +169,7 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
     /** A reader's look-up. */
     public Locate(
         TopicName topic, @Nullable TopicId id, StepFunction from, List<SegmentId> suspects) {
-      this(topic, id, from, suspects, null, null);
+      this(topic, id, from, suspects, null, null, null);
     }
 
     /** A producer's look-up. */
@@ -173,7 +179,7 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
         StepFunction from,
         List<SegmentId> suspects,
         @Nullable ProducerId producer) {
-      this(topic, id, from, suspects, producer, null);
+      this(topic, id, from, suspects, producer, null, null);
     }
 
     /**
@@ -246,6 +252,40 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   record NoteBatch(
       TopicName topic, ProducerId name, RecentBatches.@Nullable Noted batch, long incarnation)
       implements TopicRequest<RecentBatches> {}
+
+  /**
+   * Begins a {@link LeaderEpoch} for the Kafka listener {@code candidate}, if the condition holds.
+   *
+   * @param owner whose share a new name takes
+   */
+  @Tag(265)
+  record ElectListener(
+      TopicName topic, ProducerId name, int candidate, Condition condition, @Nullable String owner)
+      implements TopicRequest<ElectListener.Elected> {
+    /** What the name must have, for the candidate to win. */
+    public enum Condition {
+      @Tag(0)
+      NO_LEADER,
+      /** One that has stopped, or has been silent for too long to be merely paused. */
+      @Tag(1)
+      FAILED_LEADER,
+      /** One that has failed, or is suspected. */
+      @Tag(2)
+      UNFIT_LEADER,
+      @Tag(3)
+      OTHER_LEADER
+    }
+
+    /** The present epoch, if there is one, whether or not the candidate has won. */
+    public record Elected(@Nullable LeaderEpoch epoch) {}
+
+    public ElectListener {
+      NameRules.requireOwner(owner);
+      if (candidate >>> KafkaEndpoint.NODE_ID_BITS != 0) {
+        throw KeelException.refused(ErrorCode.BAD_REQUEST, "The candidate is no listener's id.");
+      }
+    }
+  }
 
   @Tag(211)
   record Resolve(TopicName topic, StartPosition start) implements TopicRequest<ResolvedStart> {}

@@ -15,6 +15,8 @@ import dev.keel.protocol.search.GroupState;
 import dev.keel.protocol.search.SearchQuery;
 import dev.keel.protocol.search.TopicHit;
 import dev.keel.protocol.segment.FollowerTenure;
+import dev.keel.protocol.segment.LeaderEpoch;
+import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
@@ -69,6 +71,13 @@ public sealed interface VnodeRequest<R> extends Request<R>
   record ListGroups(VnodeId vnode, long lastHash) implements ById<Listing> {}
 
   record Listing(List<String> names) {}
+
+  /** Asks for the present epoch of one name in each topic that has the name. */
+  @Tag(465)
+  record ListLeaderEpochs(VnodeId vnode, long lastHash, ProducerId name)
+      implements ById<ListLeaderEpochs.Epochs> {
+    public record Epochs(Map<String, LeaderEpoch> byTopic) {}
+  }
 
   @Tag(450)
   record SearchTopics(VnodeId vnode, long lastHash, SearchQuery query)

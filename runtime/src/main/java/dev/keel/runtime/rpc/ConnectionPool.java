@@ -233,6 +233,13 @@ public final class ConnectionPool {
     return connection(peer).wentSilent();
   }
 
+  /**
+   * Whether the peer has closed the socket or refused a dial, which a paused process never does.
+   */
+  public boolean isClosedByPeer(DiskId peer) {
+    return connection(peer).isClosedByPeer();
+  }
+
   /** Fails the connection on evidence from elsewhere. It dials again, as after any failure. */
   public void giveUp(DiskId peer) {
     connection(peer).giveUp();

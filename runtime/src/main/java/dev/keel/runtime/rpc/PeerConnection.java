@@ -93,6 +93,7 @@ final class PeerConnection implements Connection.Handler {
   private int watches;
   private boolean reportedLate;
   private boolean wentSilent;
+  private boolean closedByPeer;
   private boolean wasTurnedAway;
 
   // In ticks.
@@ -154,6 +155,10 @@ final class PeerConnection implements Connection.Handler {
       usedAt = now;
     }
     return state == State.DOWN || state == State.CLOSED;
+  }
+
+  boolean isClosedByPeer() {
+    return isDown() && closedByPeer;
   }
 
   boolean isClosed() {
@@ -309,6 +314,7 @@ final class PeerConnection implements Connection.Handler {
 
   /** A dial that is under way goes on, since a peer that is only slow will answer it. */
   void giveUp() {
+    closedByPeer = false;
     if (state == State.UP) {
       fail();
     } else if (state == State.CONNECTING) {
@@ -381,6 +387,7 @@ final class PeerConnection implements Connection.Handler {
   @Override
   public void onClosed() {
     wentSilent &= state != State.UP;
+    closedByPeer = true;
     fail();
   }
 
@@ -436,6 +443,7 @@ final class PeerConnection implements Connection.Handler {
   }
 
   private void welcomed(Frame.Welcome welcome) {
+    closedByPeer = false;
     boolean followed = meet(welcome.lineage());
     if (shared.seenBoots().note(peer, requireNonNull(dialled), welcome) || followed) {
       shared.listeners().forEach(ConnectionPool.Listener::restored);

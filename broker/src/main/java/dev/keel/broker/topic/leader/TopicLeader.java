@@ -109,6 +109,7 @@ public final class TopicLeader {
   private final RetentionEnforcer retention;
   private final ProducerExpiry producerExpiry;
   private final NameClaims names;
+  private final ListenerElections elections;
   private final PermitRevoker revoker;
   private final LostSegments lostSegments;
   private final OfflineRangeRevival revival;
@@ -154,6 +155,7 @@ public final class TopicLeader {
     this.retention = new RetentionEnforcer(context, opener, sealer, uptime);
     this.producerExpiry = new ProducerExpiry(context, uptime);
     this.names = new NameClaims(context, opener);
+    this.elections = new ListenerElections(context);
     this.revoker = new PermitRevoker(context, sealer);
     this.lostSegments = new LostSegments(context, census);
     this.revival = new OfflineRangeRevival(context, sealer, lostSegments::cut);
@@ -338,6 +340,9 @@ public final class TopicLeader {
           withTopic(claim.topic(), done, topic -> names.claim(topic, claim, claim.replyTo(done)));
       case TopicRequest.NoteBatch note ->
           withTopic(note.topic(), done, topic -> names.note(topic, note, note.replyTo(done)));
+      case TopicRequest.ElectListener elect ->
+          withTopic(
+              elect.topic(), done, topic -> elections.elect(topic, elect, elect.replyTo(done)));
       case TopicRequest.MarkStored mark -> names.markStored(mark, mark.replyTo(done));
       case Resolve resolve ->
           withTopic(
@@ -529,6 +534,7 @@ public final class TopicLeader {
   }
 
   private void runRound() {
+    elections.noteSilentBrokers();
     taskRunner.newRound();
     orphans.runRound();
     deletion.runRound();

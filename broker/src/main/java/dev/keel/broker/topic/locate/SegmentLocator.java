@@ -5,6 +5,7 @@ import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.keys.KeySet;
@@ -12,6 +13,7 @@ import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.LeaderEpoch;
 import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SegmentId;
@@ -83,6 +85,9 @@ public final class SegmentLocator {
             topic -> {
               if (request.id() != null && !request.id().equals(topic.id())) {
                 done.fail(DecodedCursor.foreignTo(topic.name()));
+              } else if (hasEnded(request.leaderEpoch(), topic)) {
+                Mark.VNODE_REFUSED_ENDED_LEADER_EPOCH.reach();
+                done.fail(LeaderEpoch.ENDED);
               } else {
                 done.<List<SegmentLocation>>delegateFailure(
                         locations ->
@@ -91,6 +96,11 @@ public final class SegmentLocator {
               }
             });
     found.complete(context.topics().find(request.topic()));
+  }
+
+  /** A new segment's writer does not know which epochs the last one has seen. */
+  private static boolean hasEnded(@Nullable LeaderEpoch epoch, Topic topic) {
+    return epoch != null && !epoch.equals(topic.producers().leaderEpochOf(epoch.name()));
   }
 
   private void replyOrOpenSegments(

@@ -8,6 +8,7 @@ import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.CopySummary;
+import dev.keel.protocol.segment.LeaderEpoch;
 import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.ProducerId;
@@ -96,6 +97,11 @@ public final class ProducerTable {
 
   public @Nullable NamedProducer named(ProducerId name) {
     return names.get(name);
+  }
+
+  public @Nullable LeaderEpoch leaderEpochOf(ProducerId name) {
+    NamedProducer named = names.get(name);
+    return named == null ? null : new LeaderEpoch(name, named.incarnation(), named.floor());
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.CopySummary;
+import dev.keel.protocol.segment.LeaderEpoch;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.TopicRequest.MarkStored;
@@ -31,6 +32,17 @@ public final class VnodeProducers {
   public List<ProducerTable> tables() {
     return Stream.concat(topics.all().stream().map(Topic::producers), ofDeleted.values().stream())
         .toList();
+  }
+
+  public Map<String, LeaderEpoch> leaderEpochsByTopic(ProducerId name) {
+    Map<String, LeaderEpoch> epochs = new LinkedHashMap<>();
+    for (Topic topic : topics.all()) {
+      LeaderEpoch epoch = topic.producers().leaderEpochOf(name);
+      if (epoch != null) {
+        epochs.put(topic.name().value(), epoch);
+      }
+    }
+    return epochs;
   }
 
   Result<Done> claim(Topic topic, TopicCommand.Claim claim) {

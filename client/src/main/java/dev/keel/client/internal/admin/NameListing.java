@@ -13,22 +13,20 @@ import dev.keel.protocol.wire.VnodeRequest;
 import java.util.List;
 import java.util.function.BiFunction;
 
-/**
- * Gathers the names of topics or groups from every vnode, and starts again if one has been split.
- */
-final class NameListing {
+/** Gathers a listing from every vnode, and starts again if one has been split. */
+final class NameListing<R> {
   private static final int MAX_ATTEMPTS = 24;
 
   private final ClientSession session;
-  private final BiFunction<VnodeId, Long, VnodeRequest<VnodeRequest.Listing>> request;
-  private final Callback<List<String>> done;
+  private final BiFunction<VnodeId, Long, VnodeRequest<R>> request;
+  private final Callback<List<R>> done;
   private int failures;
 
   /** {@code request} is made for a vnode and the last hash of its arc. */
   NameListing(
       ClientSession session,
-      BiFunction<VnodeId, Long, VnodeRequest<VnodeRequest.Listing>> request,
-      Callback<List<String>> done) {
+      BiFunction<VnodeId, Long, VnodeRequest<R>> request,
+      Callback<List<R>> done) {
     this.session = session;
     this.request = request;
     this.done = done;
@@ -40,20 +38,10 @@ final class NameListing {
 
   private void gather(ClusterView view) {
     Ring ring = view.map().ring();
-    Gather.<Vnode, VnodeRequest.Listing>all(
+    Gather.<Vnode, R>all(
         ring.vnodes(),
         (vnode, listed) -> session.call(request.apply(vnode.id(), ring.lastHashOf(vnode)), listed),
-        Callback.of(this::finish, this::retryIfSplit));
-  }
-
-  /** A parent that answered just before its split lists its child's names too. */
-  private void finish(List<VnodeRequest.Listing> listings) {
-    done.ok(
-        listings.stream()
-            .flatMap(listing -> listing.names().stream())
-            .distinct()
-            .sorted()
-            .toList());
+        Callback.of(done::ok, this::retryIfSplit));
   }
 
   private void retryIfSplit(Failure failure) {

@@ -36,8 +36,19 @@ final class SharedListing {
       underWay = true;
       List<Callback<List<String>>> askers = List.copyOf(waiting);
       waiting.clear();
-      new NameListing(session, request, names -> finish(askers, names)).begin();
+      new NameListing<>(
+              session, request, listings -> finish(askers, listings.map(SharedListing::merge)))
+          .begin();
     }
+  }
+
+  /** A parent that answered just before its split lists its child's names too. */
+  private static List<String> merge(List<VnodeRequest.Listing> listings) {
+    return listings.stream()
+        .flatMap(listing -> listing.names().stream())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private void finish(List<Callback<List<String>>> askers, Result<List<String>> names) {

@@ -47,7 +47,8 @@ public final class BatchNotes {
 
   /** For the producer that sends the noted batches: in another incarnation they have no notes. */
   public NameTerms producerTerms() {
-    return new NameTerms(terms.owner(), terms.rules(), claim -> claim.incarnation() == incarnation);
+    return new NameTerms(
+        terms.owner(), terms.rules(), claim -> claim.incarnation() == incarnation, null);
   }
 
   /** Whether one of these records ended a batch before the producer's first number. */

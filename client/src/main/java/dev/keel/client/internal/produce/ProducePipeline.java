@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -173,7 +174,8 @@ final class ProducePipeline {
             sequences,
             packer.finish(),
             BatchFlags.NONE,
-            history.claim())
+            history.claim(),
+            accumulator.leaderEpoch())
         .compressed();
   }
 
@@ -211,6 +213,7 @@ final class ProducePipeline {
     accumulator.noteStored(location, records.getLast().sequence, end);
     int nextDuplicate = 0;
     long position = appended.position();
+    OptionalLong timestamp = OptionalLong.of(appended.timestampMillis());
     for (PendingRecord record : records) {
       RecordId id = null;
       if (nextDuplicate < duplicates.size() && duplicates.get(nextDuplicate) == record.sequence) {
@@ -218,7 +221,9 @@ final class ProducePipeline {
       } else {
         id = new RecordId(segment().topic().value(), record.keyHash, position++);
       }
-      accumulator.acknowledged(record, new Receipt(Optional.ofNullable(id)));
+      accumulator.acknowledged(
+          record,
+          new Receipt(Optional.ofNullable(id), id == null ? OptionalLong.empty() : timestamp));
     }
   }
 

@@ -12,6 +12,7 @@ import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.LeaderEpoch;
 import dev.keel.protocol.segment.NameClaim;
 import dev.keel.protocol.segment.ProducerHistory;
 import dev.keel.protocol.segment.ProducerId;
@@ -67,6 +68,7 @@ final class TopicAccumulator {
   private final TopicName topic;
   private final ProducerId producer;
   private final @Nullable NamedSequence named;
+  private final @Nullable LeaderEpoch leaderEpoch;
   private final NavigableMap<Long, ProducePipeline> pipelines = new TreeMap<>();
   private final Queue<PendingRecord> unrouted =
       new PriorityQueue<>(Comparator.comparingLong(record -> record.sequence));
@@ -88,6 +90,7 @@ final class TopicAccumulator {
     this.session = session;
     this.owner = owner;
     this.topic = topic;
+    this.leaderEpoch = terms.leaderEpoch();
     String name = options.name();
     this.producer = name != null ? terms.idOf(name) : ProducerId.anonymous(session.loop().random());
     this.lastSequence = options.firstSequence(); // On the wire, numbers begin at 1.
@@ -96,6 +99,10 @@ final class TopicAccumulator {
             ? null
             : new NamedSequence(
                 session, topic, producer, lastSequence + 1, terms, this::claimAgain);
+  }
+
+  @Nullable LeaderEpoch leaderEpoch() {
+    return leaderEpoch;
   }
 
   void add(PendingRecord record) {
@@ -294,7 +301,14 @@ final class TopicAccumulator {
     }
     List<SegmentId> suspects = List.copyOf(failedSegments);
     failedSegments.clear();
-    return new Locate(topic, null, withoutPipeline.at(SegmentLocation.TAIL), suspects, producer);
+    return new Locate(
+        topic,
+        null,
+        withoutPipeline.at(SegmentLocation.TAIL),
+        suspects,
+        producer,
+        null,
+        leaderEpoch);
   }
 
   private void located(Locate.Locations found) {

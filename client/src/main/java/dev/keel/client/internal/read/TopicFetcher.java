@@ -249,7 +249,13 @@ final class TopicFetcher {
   private Locate lookUp(List<SegmentId> suspects) {
     var member = dispatcher.memberToken();
     return new Locate(
-        topic, id, unlocated, suspects, null, member == null ? null : member.memberRef().group());
+        topic,
+        id,
+        unlocated,
+        suspects,
+        null,
+        member == null ? null : member.memberRef().group(),
+        null);
   }
 
   private void located(Locate.Locations found, boolean remembered) {

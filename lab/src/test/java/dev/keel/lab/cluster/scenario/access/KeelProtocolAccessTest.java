@@ -193,6 +193,11 @@ class KeelProtocolAccessTest {
             new TopicRequest.MarkStored(TOPIC, new ProducerId(2), new NameClaim(0, 1, 0), 1),
             topic(PRODUCE)),
         row(new TopicRequest.NoteBatch(TOPIC, new ProducerId(2), null, 0), topic(PRODUCE)),
+        row(
+            new TopicRequest.ElectListener(
+                TOPIC, new ProducerId(3), 1, TopicRequest.ElectListener.Condition.NO_LEADER, null),
+            topic(PRODUCE),
+            topic(ADMIN)),
         row(new TopicRequest.Resolve(TOPIC, StartPosition.EARLIEST), topic(CONSUME)),
         row(new TopicRequest.SkipMissing(TOPIC, StepFunction.ZERO), topic(CONSUME)),
         row(new TopicRequest.CheckAcknowledged(TOPIC, NO_TOPIC, StepFunction.ZERO), topic(CONSUME)),
@@ -240,6 +245,9 @@ class KeelProtocolAccessTest {
         row(new Request.SplitVnode(vnode, 0), Permission.cluster(ADMIN)),
         row(new Request.RecoverVnode(vnode, null), Permission.cluster(ADMIN)),
         row(new VnodeRequest.ListTopics(vnode, Long.MIN_VALUE)),
+        row(
+            new VnodeRequest.ListLeaderEpochs(vnode, Long.MIN_VALUE, new ProducerId(3)),
+            Permission.cluster(ADMIN)),
         row(new VnodeRequest.ListGroups(vnode, Long.MIN_VALUE)),
         row(new VnodeRequest.SearchTopics(vnode, Long.MIN_VALUE, query)),
         row(new VnodeRequest.SearchGroups(vnode, Long.MIN_VALUE, query, null)),
