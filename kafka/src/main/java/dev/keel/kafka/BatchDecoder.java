@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.keel.common.Bytes;
+import dev.keel.common.Header;
 import dev.keel.common.NewRecord;
 import dev.keel.protocol.record.RecordPacker;
 import dev.keel.protocol.segment.RecordHashes;
@@ -12,19 +13,20 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.OptionalLong;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
-import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -36,25 +38,10 @@ final class BatchDecoder {
   private static final int MAX_DECOMPRESSED_BYTES = 16 << 20;
   private static final int MAX_RECORDS_AND_HEADERS = 200_000;
   private static final int HEAP_BYTES_PER_ELEMENT = 300;
+  private static final int PRODUCER_ID_OFFSET = 43;
 
   /** More than Kafka's framing of a record adds to Keel's measure of its size. */
   private static final int FRAMING_BYTES = 1 << 10;
-
-  /** A producer timestamps a record once, so that tells a resend from an equal record. */
-  private record TimedRecord(NewRecord record, long timestamp) {
-    long fingerprint() {
-      return addTo(Hashing.xxh3_64().hashStream().putLong(timestamp)).getAsLong();
-    }
-
-    HashStream64 addTo(HashStream64 hash) {
-      for (Bytes field : List.of(record.key(), record.value())) {
-        hash.putBytes(field.array(), field.offset(), field.length()).putInt(field.length());
-      }
-      new TreeMap<>(record.headers())
-          .forEach((name, value) -> hash.putString(name).putString(value));
-      return hash.putInt(record.headers().size());
-    }
-  }
 
   private final int maxRecordBytes;
   private int decompressedBytesLeft = MAX_DECOMPRESSED_BYTES;
@@ -64,12 +51,32 @@ final class BatchDecoder {
     this.maxRecordBytes = maxRecordBytes;
   }
 
-  DecodedBatch decode(@Nullable MemoryRecords records) {
+  /** Whether the batch's header has a producer's id, whatever is wrong with the rest. */
+  static boolean isIdempotent(@Nullable MemoryRecords records) {
+    return records != null
+        && records.sizeInBytes() >= DefaultRecordBatch.RECORD_BATCH_OVERHEAD
+        && records.buffer().get(Records.MAGIC_OFFSET) == RecordBatch.MAGIC_VALUE_V2
+        && records.buffer().getLong(PRODUCER_ID_OFFSET) >= 0;
+  }
+
+  /**
+   * Decodes the one batch for a partition.
+   *
+   * @param onBadRecord takes the refusal and the index of each record that Keel cannot store.
+   *     Unless it throws, the record is left out
+   */
+  DecodedBatch decode(
+      @Nullable MemoryRecords records,
+      boolean needsKeys,
+      ObjIntConsumer<ApiException> onBadRecord) {
     if (records == null) {
       throw new InvalidRecordException("The request has no records.");
+    } else if (OversizedBatch.wasCut(records)) {
+      throw new RecordTooLargeException(
+          "A request may hold at most 16 MiB, and a record " + maxRecordBytes + " bytes.");
     }
     try {
-      return decodeOnlyBatch(records);
+      return decodeOnlyBatch(records, needsKeys, onBadRecord);
     } catch (ApiException refusal) {
       throw refusal;
     } catch (IOException | RuntimeException malformed) {
@@ -77,7 +84,9 @@ final class BatchDecoder {
     }
   }
 
-  private DecodedBatch decodeOnlyBatch(MemoryRecords records) throws IOException {
+  private DecodedBatch decodeOnlyBatch(
+      MemoryRecords records, boolean needsKeys, ObjIntConsumer<ApiException> onBadRecord)
+      throws IOException {
     if (!(records.firstBatch() instanceof DefaultRecordBatch batch)
         || batch.sizeInBytes() != records.sizeInBytes()) {
       throw new InvalidRecordException("Send one batch for a partition, in record format 2.");
@@ -110,21 +119,32 @@ final class BatchDecoder {
     List<NewRecord> decoded = new ArrayList<>();
     List<Long> fingerprints = new ArrayList<>();
     HashStream64 contents = Hashing.xxh3_64().hashStream();
-    HashStream64 ofRecord = Hashing.xxh3_64().hashStream();
+    // KafkaJS and Sarama write 0 there. Java's producer and librdkafka write -1.
+    var digest = new RecordDigest(batch.partitionLeaderEpoch() == 0);
     IntStream.Builder hashes = IntStream.builder();
     boolean ofAll = DecodedBatch.beginsLaterEpoch(batch.producerEpoch(), batch.baseSequence());
-    while (body.hasRemaining()) {
-      TimedRecord read = readRecord(body, batch.baseTimestamp(), elementsBefore > 0);
-      decoded.add(read.record());
-      long hash = read.addTo(ofRecord.reset()).getAsLong();
+    int count = 0;
+    for (; body.hasRemaining(); count++) {
+      ByteBuffer framed = takeRecord(body);
+      NewRecord read;
+      try {
+        read = readRecord(framed, batch.baseTimestamp(), needsKeys);
+      } catch (ApiException refusal) {
+        onBadRecord.accept(refusal, count);
+        charge(1, elementsBefore > 0);
+        continue;
+      }
+      charge(1 + read.headerList().size(), elementsBefore > 0);
+      decoded.add(read);
+      long hash = digest.contentsOf(read);
       contents.putLong(hash);
       hashes.add((int) hash);
       if (ofAll || !body.hasRemaining()) {
-        fingerprints.add(read.fingerprint());
+        fingerprints.add(digest.fingerprintOf(read));
       }
     }
-    if (decoded.isEmpty()
-        || decoded.size() != batch.countOrNull()
+    if (count == 0
+        || count != batch.countOrNull()
         || (batch.hasProducerId() && (batch.baseSequence() < 0 || batch.producerEpoch() < 0))) {
       throw new InvalidRecordException("The batch's header does not fit its records.");
     }
@@ -142,28 +162,53 @@ final class BatchDecoder {
         heapBytes);
   }
 
-  private TimedRecord readRecord(ByteBuffer body, long baseTimestamp, boolean afterOtherBatches) {
-    int start = body.position();
-    requireWithinLimit(ByteUtils.readVarint(body) - (long) FRAMING_BYTES);
-    DefaultRecord read = DefaultRecord.readFrom(body.position(start), 0, baseTimestamp, 0, null);
-    elements += 1 + read.headers().length;
+  private void charge(int recordsAndHeaders, boolean afterOtherBatches) {
+    elements += recordsAndHeaders;
     if (elements > MAX_RECORDS_AND_HEADERS) {
       throw afterOtherBatches
           ? crowdedOut()
           : new RecordTooLargeException(
               "A request may hold " + MAX_RECORDS_AND_HEADERS + " records and headers.");
     }
+  }
+
+  /** The next record, with its length. */
+  private ByteBuffer takeRecord(ByteBuffer body) {
+    int start = body.position();
+    int length = ByteUtils.readVarint(body);
+    if (length < 0 || length > body.remaining()) {
+      requireWithinLimit(length);
+      throw new InvalidRecordException("A record's length does not fit its batch.");
+    }
+    return body.position(body.position() + length).slice(start, body.position() - start);
+  }
+
+  private NewRecord readRecord(ByteBuffer framed, long baseTimestamp, boolean needsKey) {
+    requireWithinLimit(framed.remaining() - FRAMING_BYTES);
+    DefaultRecord read = DefaultRecord.readFrom(framed.duplicate(), 0, baseTimestamp, 0, null);
+    if (needsKey && read.keySize() <= 0) {
+      // Producers spread such records over the partitions, and Keel would store them as one key.
+      throw new InvalidRecordException(
+          "A record needs a key to keep its order, since this topic shows several partitions.");
+    }
     if (read.headers().length > NewRecord.MAX_HEADERS) {
       throw new InvalidRecordException(
           "A record may have at most " + NewRecord.MAX_HEADERS + " headers.");
     }
     if (read.headers().length > 0) {
-      requireTextNames(body.slice(start, body.position() - start));
+      requireTextNames(framed);
     }
     NewRecord record =
-        new NewRecord(bytesOf(read.key()), bytesOf(read.value()), textOf(read.headers()));
+        new NewRecord(
+            bytesOf(read.key()),
+            bytesOf(read.value()),
+            headersOf(read),
+            !read.hasValue(),
+            read.timestamp() == RecordBatch.NO_TIMESTAMP
+                ? OptionalLong.empty()
+                : OptionalLong.of(read.timestamp()));
     requireWithinLimit(RecordPacker.sizeOf(record));
-    return new TimedRecord(record, read.timestamp());
+    return record;
   }
 
   /**
@@ -176,7 +221,8 @@ final class BatchDecoder {
 
   private void requireWithinLimit(long recordBytes) {
     if (recordBytes > maxRecordBytes) {
-      throw new RecordTooLargeException("A record may hold at most " + maxRecordBytes + " bytes.");
+      throw new RecordTooLargeException(
+          "A record may hold at most " + maxRecordBytes + " bytes, before compression.");
     }
   }
 
@@ -205,24 +251,16 @@ final class BatchDecoder {
     return field;
   }
 
-  /** Keel's headers are text with distinct names. Others are refused, and never altered. */
-  private static Map<String, String> textOf(Header[] headers) {
-    if (headers.length == 0) {
-      return Map.of();
+  private static List<Header> headersOf(DefaultRecord record) {
+    if (record.headers().length == 0) {
+      return List.of();
     }
-    Map<String, String> text = new LinkedHashMap<>();
-    for (Header header : headers) {
-      byte[] value = header.value() == null ? new byte[0] : header.value();
-      try {
-        if (text.put(header.key(), UTF_8.newDecoder().decode(ByteBuffer.wrap(value)).toString())
-            != null) {
-          throw new InvalidRecordException("A record's headers must have different names.");
-        }
-      } catch (CharacterCodingException binary) {
-        throw new InvalidRecordException("A header's value must be text, in UTF-8.", binary);
-      }
-    }
-    return text;
+    return Stream.of(record.headers())
+        .map(
+            header ->
+                new Header(
+                    header.key(), header.value() == null ? null : Bytes.wrap(header.value())))
+        .toList();
   }
 
   private static Bytes bytesOf(@Nullable ByteBuffer field) {

@@ -57,7 +57,8 @@ final class BoundedDecompression {
 
   private static void requireWithin(int limit, long bytes) {
     if (bytes > limit) {
-      throw new RecordTooLargeException("The request is too large once it is decompressed.");
+      throw new RecordTooLargeException(
+          "A request may hold at most 16 MiB once it is decompressed.");
     }
   }
 }

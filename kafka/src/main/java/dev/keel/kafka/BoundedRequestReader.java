@@ -7,6 +7,7 @@ import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 
@@ -23,9 +24,13 @@ final class BoundedRequestReader extends ByteBufferAccessor {
    */
   private static final int MAX_LIST_OFFSETS_BYTES = 16 << 10;
 
+  /** Where a field lies in the frame. */
+  record Extent(int position, int length) {}
+
   private final Map<String, String> namesByAlias = new HashMap<>();
   private boolean aliasing;
   private int fields;
+  private Extent largestBatch = new Extent(0, 0);
 
   BoundedRequestReader(ByteBuffer frame) {
     super(frame);
@@ -49,6 +54,19 @@ final class BoundedRequestReader extends ByteBufferAccessor {
       data.topicData().forEach(topic -> topic.setName(namesByAlias.get(topic.name())));
     }
     return request;
+  }
+
+  /** Among those that it has begun to read. */
+  Extent largestBatch() {
+    return largestBatch;
+  }
+
+  @Override
+  public MemoryRecords readRecords(int length) {
+    if (length > largestBatch.length()) {
+      largestBatch = new Extent(buffer().position(), length);
+    }
+    return super.readRecords(length);
   }
 
   @Override

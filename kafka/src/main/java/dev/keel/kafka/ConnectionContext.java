@@ -5,4 +5,5 @@ import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
 /** What one connection's produces need. {@code thread} owns all their state. */
-record ConnectionContext(InternalClient client, Executor thread, LongSupplier nanoTime) {}
+record ConnectionContext(
+    InternalClient client, Executor thread, LongSupplier nanoTime, KafkaRefusalLog refusals) {}

@@ -1,6 +1,9 @@
 package dev.keel.kafka;
 
+import static org.apache.kafka.common.record.internal.RecordBatch.NO_TIMESTAMP;
+
 import dev.keel.client.Producer;
+import dev.keel.client.Receipt;
 import dev.keel.common.NewRecord;
 import dev.keel.protocol.segment.RecordHashes;
 import java.util.List;
@@ -45,10 +48,18 @@ record DecodedBatch(
     return epoch > 0 && baseSequence == 0;
   }
 
-  CompletableFuture<?> sendWith(Producer producer, String topic) {
-    return CompletableFuture.allOf(
-        records.stream()
-            .map(record -> producer.send(topic, record))
-            .toArray(CompletableFuture<?>[]::new));
+  /**
+   * Gives the latest time at which a record was appended. Of a resend that is not known, and
+   * Kafka's -1 then confirms the producer's own times, which are kept too.
+   */
+  CompletableFuture<Long> sendWith(Producer producer, String topic) {
+    List<CompletableFuture<Receipt>> receipts =
+        records.stream().map(record -> producer.send(topic, record)).toList();
+    return CompletableFuture.allOf(receipts.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            stored ->
+                receipts.stream()
+                    .mapToLong(receipt -> receipt.join().timestampMillis().orElse(NO_TIMESTAMP))
+                    .reduce(NO_TIMESTAMP, Math::max));
   }
 }

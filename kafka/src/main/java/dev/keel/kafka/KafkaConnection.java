@@ -16,10 +16,12 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +36,9 @@ final class KafkaConnection extends ByteToMessageDecoder {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaListener.class);
   private static final int MAX_FRAME_BYTES = 16 << 20;
 
+  /** Kafka's own limit on a request. Up to here an {@link OversizedBatch} is skipped. */
+  private static final int MAX_OVERSIZED_FRAME_BYTES = 100 << 20;
+
   /** A caller without an access token must not take up the memory of those that have one. */
   private static final int MAX_UNAUTHENTICATED_FRAME_BYTES = 4 << 10;
 
@@ -41,6 +46,7 @@ final class KafkaConnection extends ByteToMessageDecoder {
   private static final int MAX_UNAUTHENTICATED_REQUESTS = 8;
 
   private static final long MINORITY_CHECK_MILLIS = 200;
+  private static final long END_SOON_MILLIS = 1000;
   private static final int PAUSE_AT_REQUESTS = 64;
   private static final long PAUSE_AT_BYTES = 8 << 20;
 
@@ -59,6 +65,7 @@ final class KafkaConnection extends ByteToMessageDecoder {
   private final MemoryBudget budget;
   private final MemoryBudget.Share partialFrame;
   private final BooleanSupplier inMinority;
+  private final KafkaRefusalLog refusals;
   private final Deque<Pending> pending = new ArrayDeque<>();
   private @Nullable ScheduledFuture<?> frameTimeout;
   private int maxFrameBytes = MAX_UNAUTHENTICATED_FRAME_BYTES;
@@ -70,9 +77,11 @@ final class KafkaConnection extends ByteToMessageDecoder {
   /** Set while input that has been read waits for earlier requests to end. */
   private @Nullable ChannelHandlerContext stalled;
 
+  private int bytesToSkip;
   private int openRequests;
   private long openBytes;
   private boolean discardingInput;
+  private boolean endingSoon;
   private boolean outputEnded;
   private boolean watchingForMinority;
 
@@ -80,12 +89,14 @@ final class KafkaConnection extends ByteToMessageDecoder {
       SocketChannel channel,
       KafkaRequestDispatcher requests,
       MemoryBudget budget,
-      BooleanSupplier inMinority) {
+      BooleanSupplier inMinority,
+      KafkaRefusalLog refusals) {
     this.channel = channel;
     this.requests = requests;
     this.budget = budget;
     this.partialFrame = budget.share();
     this.inMinority = inMinority;
+    this.refusals = refusals;
   }
 
   /** Closes the connection unless it is authenticated soon, and when its token is revoked. */
@@ -98,7 +109,7 @@ final class KafkaConnection extends ByteToMessageDecoder {
                 caller -> {
                   timeout.cancel(false);
                   token = caller.name();
-                  maxFrameBytes = MAX_FRAME_BYTES;
+                  maxFrameBytes = MAX_OVERSIZED_FRAME_BYTES;
                   requestsLeft = Long.MAX_VALUE;
                   quota = caller.produceQuota();
                   Runnable stopWatching =
@@ -110,6 +121,16 @@ final class KafkaConnection extends ByteToMessageDecoder {
                   var unusedListener =
                       channel.closeFuture().addListener(closed -> stopWatching.run());
                 });
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    if (bytesToSkip > 0 && message instanceof ByteBuf bytes) {
+      int skipped = Math.min(bytesToSkip, bytes.readableBytes());
+      bytes.skipBytes(skipped);
+      bytesToSkip -= skipped;
+    }
+    super.channelRead(context, message);
   }
 
   @Override
@@ -126,12 +147,16 @@ final class KafkaConnection extends ByteToMessageDecoder {
       return;
     }
     int length = input.getInt(input.readerIndex());
-    if (length <= 0 || length > MAX_FRAME_BYTES) {
+    if (length <= 0 || length > MAX_OVERSIZED_FRAME_BYTES) {
       drop("a request must be plain text in Kafka's protocol, of at most 16 MiB");
     } else if (length > maxFrameBytes || requestsLeft == 0) {
       drop("it must first authenticate, with SASL PLAIN");
     } else if (inMinority.getAsBoolean() && isProduce(input)) {
       drop("this broker is in a minority");
+    } else if (Math.min(length, input.readableBytes() - Integer.BYTES) > MAX_FRAME_BYTES) {
+      (isProduce(input) ? OversizedBatch.cut(input) : OptionalInt.empty())
+          .ifPresentOrElse(
+              left -> bytesToSkip = left, () -> drop("a request may hold at most 16 MiB"));
     } else if (input.readableBytes() - Integer.BYTES >= length) {
       endPartialFrame();
       byte[] frame = new byte[length];
@@ -205,7 +230,10 @@ final class KafkaConnection extends ByteToMessageDecoder {
       response = requests.dispatch(frame, exchange);
     } catch (RuntimeException malformed) {
       exchange.release();
-      drop(malformed.toString());
+      drop(
+          malformed instanceof ApiException refusal
+              ? String.valueOf(refusal.getMessage())
+              : malformed.toString());
       return;
     }
     ReadThrottle.onValidMessage(channel);
@@ -255,7 +283,12 @@ final class KafkaConnection extends ByteToMessageDecoder {
 
   /** Earlier requests still get their responses, so that their records are not sent again. */
   private void drop(String reason) {
-    LOG.warn("Dropping Kafka client {}: {}.", channel.remoteAddress(), reason);
+    refusals.dropped(reason);
+    end();
+  }
+
+  /** Begins no more requests, and closes once those that it has begun are answered. */
+  void end() {
     discardingInput = true;
     respond();
   }
@@ -270,6 +303,11 @@ final class KafkaConnection extends ByteToMessageDecoder {
         write(next.response().join().get(), next.exchange());
       }
       discardingInput |= next.exchange().isLast();
+      if (next.exchange().endsSoon() && !endingSoon) {
+        endingSoon = true;
+        var unused =
+            channel.eventLoop().schedule(this::end, END_SOON_MILLIS, TimeUnit.MILLISECONDS);
+      }
       if (failed) {
         endOutput();
       }

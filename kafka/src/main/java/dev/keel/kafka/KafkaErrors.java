@@ -1,6 +1,7 @@
 package dev.keel.kafka;
 
 import dev.keel.common.KeelException;
+import dev.keel.protocol.segment.LeaderEpoch;
 import java.util.concurrent.CompletionException;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -25,6 +26,9 @@ final class KafkaErrors {
     if (!(causeOf(thrown) instanceof KeelException failure)) {
       return Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND;
     }
+    if (isFromFormerLeader(failure)) {
+      return Errors.NOT_LEADER_OR_FOLLOWER;
+    }
     return switch (failure.code()) {
       case NO_SUCH_TOPIC -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
       // A gap. librdkafka would take OUT_OF_ORDER_SEQUENCE_NUMBER for fatal.
@@ -33,6 +37,10 @@ final class KafkaErrors {
       case CONFLICT -> Errors.UNKNOWN_SERVER_ERROR;
       default -> Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND;
     };
+  }
+
+  static boolean isFromFormerLeader(Throwable thrown) {
+    return LeaderEpoch.ENDED.message().equals(causeOf(thrown).getMessage());
   }
 
   static Throwable causeOf(Throwable thrown) {

@@ -8,6 +8,7 @@ final class KafkaExchange {
   private Runnable onRelease = () -> {};
   private long heldBytes;
   private volatile boolean last;
+  private volatile boolean endsSoon;
 
   KafkaExchange(MemoryBudget budget) {
     this(budget, MemoryBudget.FREE_BYTES);
@@ -44,6 +45,15 @@ final class KafkaExchange {
    */
   void markLast() {
     last = true;
+  }
+
+  /** Has the connection end a moment later, so that the requests on their way are answered too. */
+  void markEndsSoon() {
+    endsSoon = true;
+  }
+
+  boolean endsSoon() {
+    return endsSoon;
   }
 
   boolean isLast() {

@@ -10,6 +10,7 @@ import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -17,6 +18,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.DescribeClusterRequest;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
@@ -42,7 +44,8 @@ final class KafkaRequestDispatcher {
           new Api(ApiKeys.SASL_HANDSHAKE, 0, 1),
           new Api(ApiKeys.SASL_AUTHENTICATE, 0, 2),
           new Api(ApiKeys.API_VERSIONS, 0, 4),
-          new Api(ApiKeys.INIT_PRODUCER_ID, 0, 4));
+          new Api(ApiKeys.INIT_PRODUCER_ID, 0, 4),
+          new Api(ApiKeys.DESCRIBE_CLUSTER, 0, 0));
 
   /** About what a request in progress holds, however short it is. */
   private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
@@ -52,12 +55,24 @@ final class KafkaRequestDispatcher {
   private final SaslSession sasl;
   private final MetadataResponder metadata;
   private final ProduceResponder produces;
+  private final KafkaRefusalLog refusals;
   private boolean hasProduced;
+  private boolean producesWithoutAcks;
 
-  KafkaRequestDispatcher(SaslSession sasl, MetadataResponder metadata, ProduceResponder produces) {
+  KafkaRequestDispatcher(
+      SaslSession sasl,
+      MetadataResponder metadata,
+      ProduceResponder produces,
+      KafkaRefusalLog refusals) {
     this.sasl = sasl;
     this.metadata = metadata;
     this.produces = produces;
+    this.refusals = refusals;
+  }
+
+  /** Whether the last produce request had {@code acks=0}. */
+  boolean producesWithoutAcks() {
+    return producesWithoutAcks;
   }
 
   /** Throws if the request cannot be answered at all, and so its connection must close. */
@@ -72,10 +87,16 @@ final class KafkaRequestDispatcher {
     BoundedRequestReader reader = new BoundedRequestReader(frame);
     var header = new RequestHeaderData(reader, key.requestHeaderVersion(version));
     int correlationId = header.correlationId();
+    if (version < key.oldestVersion()) {
+      throw new UnsupportedVersionException(
+          "%s version %d is too old, as for Kafka 4: upgrade the client, or let it use version %d or later"
+              .formatted(key.name, version, key.oldestVersion()));
+    }
     if (APIS.stream()
         .noneMatch(api -> api.key() == key && version >= api.oldest() && version <= api.newest())) {
       if (key != ApiKeys.API_VERSIONS) {
-        throw new UnsupportedVersionException("Keel does not serve " + key + " version " + version);
+        throw new UnsupportedVersionException(
+            "Keel does not serve " + key.name + " version " + version);
       }
       ApiMessage versions = apiVersions().setErrorCode(Errors.UNSUPPORTED_VERSION.code());
       return CompletableFuture.completedFuture(
@@ -99,10 +120,17 @@ final class KafkaRequestDispatcher {
     return switch (request) {
       case ProduceRequest produce -> {
         hasProduced = true;
-        yield produces.produce(produce.data(), produce.version(), sasl.caller(), exchange);
+        producesWithoutAcks = produce.acks() == 0;
+        yield produces.produce(
+            produce.data(), produce.version(), new Caller(sasl.caller(), clientId), exchange);
       }
       case MetadataRequest topics ->
-          metadata.describe(topics, clientId, hasProduced, sasl.caller(), exchange);
+          metadata
+              .describe(topics, new Caller(sasl.caller(), clientId), hasProduced, exchange)
+              .thenApply(response -> logFailedTopics(response, clientId));
+      case DescribeClusterRequest unused ->
+          CompletableFuture.completedFuture(
+              metadata.describeCluster(new Caller(sasl.caller(), clientId)));
       case SaslHandshakeRequest handshake ->
           CompletableFuture.completedFuture(sasl.handshake(handshake, exchange));
       case SaslAuthenticateRequest credentials ->
@@ -111,13 +139,32 @@ final class KafkaRequestDispatcher {
       case InitProducerIdRequest init when init.data().transactionalId() == null ->
           CompletableFuture.completedFuture(
               new InitProducerIdResponseData().setProducerId(PRODUCER_IDS.nextLong() >>> 1));
-      default -> CompletableFuture.completedFuture(KafkaRefusals.of(request));
+      default -> CompletableFuture.completedFuture(KafkaRefusals.of(request, clientId, refusals));
     };
+  }
+
+  private MetadataResponseData logFailedTopics(MetadataResponseData response, String clientId) {
+    for (var topic : response.topics()) {
+      Errors error = Errors.forCode(topic.errorCode());
+      if (error != Errors.NONE) {
+        refusals.refused(
+            "the look-up of topic '" + topic.name() + "'",
+            clientId,
+            error,
+            error == Errors.UNKNOWN_TOPIC_OR_PARTITION
+                ? KafkaRefusals.NO_AUTO_CREATION
+                : error.message());
+      }
+    }
+    return response;
   }
 
   private static ApiVersionsResponseData apiVersions() {
     ApiVersionsResponseData response = new ApiVersionsResponseData();
     for (Api api : APIS) {
+      if (api.key() == ApiKeys.LIST_OFFSETS) {
+        continue; // Java's consumer would retry its refusal. Some clients send it unlisted.
+      }
       response
           .apiKeys()
           .add(

@@ -1,5 +1,6 @@
 package dev.keel.kafka;
 
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -21,17 +22,17 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's Kafka listeners, by the roster and gossip. Every listener that has the same view
- * gives a producer the same answers, so a producer moves only when its leader fails or returns.
+ * prefers the same leader for a producer.
  */
 final class ListenerDirectory {
   /** A listener as Kafka's clients know it. */
   record Node(int id, Address address) {
-    /** librdkafka drops a node's connection, and backs off, whenever its address changes. */
     static Node at(Address address) {
-      return new Node((int) (hash(address.toString()) >>> 34), address);
+      return new Node(KafkaEndpoint.nodeIdOf(address), address);
     }
   }
 
@@ -43,8 +44,13 @@ final class ListenerDirectory {
     }
   }
 
-  /** What one producer is told. It asks the {@code seeds} when a leader fails. */
-  record Listing(Function<String, Node> leaderOfTopic, List<Node> seeds) {}
+  /**
+   * What one producer is told. It asks the {@code seeds} when a leader fails.
+   *
+   * @param preferredOf gives a topic's leader, unless a fit one has been elected
+   * @param oneLeader whether the preferred leader replaces even a fit one
+   */
+  record Listing(Function<String, Node> preferredOf, List<Node> seeds, boolean oneLeader) {}
 
   private record Partitions(List<Broker> roster, Map<String, Integer> byTopic) {}
 
@@ -73,9 +79,31 @@ final class ListenerDirectory {
     return Node.at(settings.advertised());
   }
 
+  @Nullable String clusterId() {
+    return view.get().map(seen -> seen.map().id().toString()).orElse(null);
+  }
+
+  List<Node> up() {
+    return nodes(BrokerLiveness::up).toList();
+  }
+
+  List<Node> fit() {
+    return view.get().stream().flatMap(ClusterView::fitKafkaListeners).map(Node::at).toList();
+  }
+
+  /** All on the roster. */
+  Map<Integer, Node> byId() {
+    return nodesOf(view.get().stream().flatMap(seen -> seen.map().roster().stream()))
+        .collect(toMap(Node::id, node -> node, (first, same) -> first));
+  }
+
+  boolean isCutOff() {
+    return cutOff.getAsBoolean();
+  }
+
   Listing listingFor(String clientId) {
     Candidates candidates = candidates();
-    return new Listing(topic -> candidates.leaderOf(clientId, topic), seedsFor(clientId));
+    return new Listing(topic -> candidates.leaderOf(clientId, topic), seedsFor(clientId), false);
   }
 
   private Candidates candidates() {
@@ -85,7 +113,7 @@ final class ListenerDirectory {
             ? nodes(seen -> true)
                 .filter(node -> !node.address().equals(settings.advertised()))
                 .toList()
-            : nodes(ListenerDirectory::isFit).toList();
+            : fit();
     return new Candidates(fit.isEmpty() ? List.of(self()) : fit);
   }
 
@@ -127,7 +155,7 @@ final class ListenerDirectory {
             .sorted(Comparator.comparing(node -> !up.contains(node)))
             .limit(DEFAULT_SEEDS)
             .toList();
-    return new Listing(topic -> new Node(FIXED_LEADER_ID, chosen.address()), seeds);
+    return new Listing(topic -> new Node(FIXED_LEADER_ID, chosen.address()), seeds, true);
   }
 
   /** A key's records could overtake each other if the number depended on who is asked. */
@@ -162,16 +190,7 @@ final class ListenerDirectory {
   }
 
   private Stream<Node> nodes(Predicate<BrokerLiveness> chosen) {
-    return nodesOf(
-        view.get().stream()
-            .flatMap(
-                seen ->
-                    seen.map().roster().stream()
-                        .filter(
-                            broker ->
-                                Optional.ofNullable(seen.liveness().get(broker.disk()))
-                                    .filter(chosen)
-                                    .isPresent())));
+    return view.get().stream().flatMap(seen -> seen.kafkaListeners(chosen)).map(Node::at);
   }
 
   private static Stream<Node> nodesOf(Stream<Broker> brokers) {
@@ -179,10 +198,6 @@ final class ListenerDirectory {
         .map(Broker::kafka)
         .filter(Objects::nonNull)
         .map(endpoint -> Node.at(endpoint.address()));
-  }
-
-  private static boolean isFit(BrokerLiveness seen) {
-    return seen.up() && !seen.suspected() && !seen.condition().stopping();
   }
 
   private static Comparator<Node> byAffinityTo(String subject) {

@@ -1,31 +1,27 @@
 package dev.keel.kafka;
 
-import dev.keel.client.Admin;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.keel.client.internal.InternalClient;
+import dev.keel.kafka.LeaderFinder.Found;
 import dev.keel.kafka.ListenerDirectory.Listing;
 import dev.keel.kafka.ListenerDirectory.Node;
-import dev.keel.protocol.access.Permission;
-import dev.keel.protocol.access.Right;
-import dev.keel.runtime.access.Principal;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataRequest;
 
-/**
- * Names a leader for each of a producer's topics, and lists those and the seeds. Any listener takes
- * any batch, so a leader is only advice: the topic's vnode keeps a producer's batches in order.
- */
+/** Names a leader for each of a producer's topics, and lists those and the seeds. */
 final class MetadataResponder {
-  private static final int MAX_KNOWN_TOPICS = 50_000;
-
   /**
    * KafkaJS asks in this version, and Kafka's Java producer did in 2.0 alone. KafkaJS counts its
    * numbers rightly only while it has one request in flight, which it ensures for each node id. So
@@ -34,45 +30,49 @@ final class MetadataResponder {
   private static final short KAFKAJS_VERSION = 6;
 
   private final ListenerDirectory listeners;
-  private final Admin admin;
+  private final LeaderFinder leaders;
   private final ListingPermits listings = new ListingPermits();
 
-  /** Saves a ReadIndex round for each topic in each producer's periodic refresh. */
-  private final Set<String> knownTopics = ConcurrentHashMap.newKeySet();
-
-  MetadataResponder(ListenerDirectory listeners, Admin admin) {
+  MetadataResponder(ListenerDirectory listeners, InternalClient client) {
     this.listeners = listeners;
-    this.admin = admin;
+    this.leaders = new LeaderFinder(listeners, client);
   }
 
   /** {@code producesHere} says whether the request's connection has carried records. */
   CompletableFuture<MetadataResponseData> describe(
-      MetadataRequest request,
-      String clientId,
-      boolean producesHere,
-      Principal caller,
-      KafkaExchange exchange) {
-    if (request.isAllTopics()) {
-      return listings
-          .acquire(exchange)
-          .thenCompose(permit -> admin.listTopics())
-          .thenApply(
-              names ->
-                  response(
-                      listingFor(request, clientId, producesHere),
-                      names.stream()
-                          .filter(name -> caller.may(Permission.topic(Right.DESCRIBE, name)))
-                          .map(MetadataResponder::existing)
-                          .toList()));
+      MetadataRequest request, Caller caller, boolean producesHere, KafkaExchange exchange) {
+    Listing listing =
+        request.version() == KAFKAJS_VERSION
+            ? listeners.listingWithOneLeaderFor(caller.clientId(), producesHere)
+            : listeners.listingFor(caller.clientId());
+    if (!request.isAllTopics()) {
+      return leaders
+          .find(request.topics(), listing, caller)
+          .thenApply(found -> response(listing, found, List.of()));
     }
-    List<CompletableFuture<MetadataResponseTopic>> topics =
-        request.topics().stream().distinct().map(topic -> lookUp(topic, caller)).toList();
-    return CompletableFuture.allOf(topics.toArray(CompletableFuture<?>[]::new))
+    return listings
+        .acquire(exchange)
+        .thenCompose(permit -> leaders.findAll(listing, caller))
         .thenApply(
-            done ->
-                response(
-                    listingFor(request, clientId, producesHere),
-                    topics.stream().map(CompletableFuture::join).toList()));
+            found -> response(listing, found, listing.oneLeader() ? List.of() : listeners.up()));
+  }
+
+  /** Unlike a producer's metadata, this has every listener that is up. */
+  DescribeClusterResponseData describeCluster(Caller caller) {
+    var response =
+        new DescribeClusterResponseData()
+            .setClusterId(requireNonNullElse(listeners.clusterId(), ""))
+            .setControllerId(controllerOf(listeners.listingFor(caller.clientId())).id());
+    for (Node node : listeners.up()) {
+      response
+          .brokers()
+          .add(
+              new DescribeClusterBroker()
+                  .setBrokerId(node.id())
+                  .setHost(node.address().host())
+                  .setPort(node.address().port()));
+    }
+    return response;
   }
 
   int listenerId() {
@@ -83,62 +83,34 @@ final class MetadataResponder {
     return listeners.partitionsOf(topic);
   }
 
-  /** A produce has found that the topic does not exist. */
-  void forget(String topic) {
-    knownTopics.remove(topic);
+  private static Node controllerOf(Listing listing) {
+    return listing.preferredOf().apply("");
   }
 
-  private CompletableFuture<MetadataResponseTopic> lookUp(String topic, Principal caller) {
-    if (caller.refusalOf(Permission.topic(Right.DESCRIBE, topic)) != null) {
-      return CompletableFuture.completedFuture(failed(topic, Errors.TOPIC_AUTHORIZATION_FAILED));
-    }
-    if (knownTopics.contains(topic)) {
-      return CompletableFuture.completedFuture(existing(topic));
-    }
-    return admin
-        .describeTopic(topic)
-        .handle(
-            (info, thrown) -> {
-              if (thrown != null) {
-                return failed(topic, KafkaErrors.of(thrown, Errors.LEADER_NOT_AVAILABLE));
-              }
-              if (knownTopics.size() >= MAX_KNOWN_TOPICS) {
-                knownTopics.clear();
-              }
-              knownTopics.add(topic);
-              return existing(topic);
-            });
-  }
-
-  private static MetadataResponseTopic failed(String topic, Errors error) {
-    return new MetadataResponseTopic().setName(topic).setErrorCode(error.code());
-  }
-
-  private static MetadataResponseTopic existing(String topic) {
-    return new MetadataResponseTopic().setName(topic);
-  }
-
-  private Listing listingFor(MetadataRequest request, String clientId, boolean producesHere) {
-    return request.version() == KAFKAJS_VERSION
-        ? listeners.listingWithOneLeaderFor(clientId, producesHere)
-        : listeners.listingFor(clientId);
-  }
-
-  private MetadataResponseData response(Listing listing, List<MetadataResponseTopic> topics) {
-    Node controller = listing.leaderOfTopic().apply("");
+  private MetadataResponseData response(Listing listing, List<Found> found, List<Node> others) {
+    Node controller = controllerOf(listing);
     Set<Node> listed = new LinkedHashSet<>(List.of(controller));
-    for (MetadataResponseTopic topic : topics) {
-      if (topic.errorCode() == Errors.NONE.code()) {
-        Node leader = listing.leaderOfTopic().apply(topic.name());
-        listed.add(leader);
-        topic.setPartitions(
-            IntStream.range(0, partitionsOf(topic.name()))
-                .mapToObj(index -> partition(index, leader))
-                .toList());
+    List<MetadataResponseTopic> topics = new ArrayList<>();
+    for (Found each : found) {
+      var topic = new MetadataResponseTopic().setName(each.topic());
+      switch (each) {
+        case Found.Failed failed -> topic.setErrorCode(failed.error().code());
+        case Found.Led(String name, Node leader) -> {
+          listed.add(leader);
+          topic.setPartitions(
+              IntStream.range(0, partitionsOf(name))
+                  .mapToObj(index -> partition(index, leader))
+                  .toList());
+        }
       }
+      topics.add(topic);
     }
     listed.addAll(listing.seeds());
-    MetadataResponseData response = new MetadataResponseData().setControllerId(controller.id());
+    listed.addAll(others);
+    var response =
+        new MetadataResponseData()
+            .setClusterId(listeners.clusterId())
+            .setControllerId(controller.id());
     listed.forEach(node -> response.brokers().add(broker(node)));
     TopicAliases.fill(
         response.topics(), topics, MetadataResponseTopic::name, MetadataResponseTopic::setName);

@@ -35,13 +35,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionStream {
   /** {@code begun} completes, and never fails, once the batch has been sent or refused. */
-  record Progress(CompletableFuture<?> begun, CompletableFuture<Done> acknowledged) {
+  record Progress(CompletableFuture<?> begun, CompletableFuture<Long> acknowledged) {
     static Progress refused(CompletableFuture<?> turn, Failure why) {
       return new Progress(turn, CompletableFuture.failedFuture(why.toException()));
     }
   }
 
-  private record Sent(CompletableFuture<?> stored) {}
+  private record Sent(CompletableFuture<Long> stored) {}
 
   /** Behind a batch that has taken longer than this, the next one waits. */
   private static final long OVERDUE_NANOS = Duration.ofMillis(20).toNanos();
@@ -139,6 +139,7 @@ final class PartitionStream {
         current
             .stored
             .thenCompose(stored -> current.producer.report(topic))
+            .thenCompose(reported -> begun.thenCompose(Sent::stored))
             .exceptionallyCompose(
                 thrown -> CompletableFuture.failedFuture(answerTo(current, batch, thrown)))
             .whenCompleteAsync(
@@ -241,7 +242,7 @@ final class PartitionStream {
         : completedFuture(Done.DONE);
   }
 
-  private CompletableFuture<?> send(Run current, DecodedBatch batch) {
+  private CompletableFuture<Long> send(Run current, DecodedBatch batch) {
     current.openSinceNanos.add(context.nanoTime().getAsLong());
     return batch
         .sendWith(current.producer, topic)

@@ -1,6 +1,6 @@
 /**
  * The listener that speaks the producing half of Kafka's protocol, on top of the client. Each topic
- * is shown as one partition, led by whichever listener is asked. Start at {@link
+ * is shown as one partition, led by one of the listeners. Start at {@link
  * dev.keel.kafka.KafkaListener}.
  */
 @NullMarked

@@ -15,6 +15,8 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
 class BatchDecoderTest {
+  private final BatchDecoder decoder = new BatchDecoder(1 << 20);
+
   @Test
   void aRecordWithTooManyHeadersIsToldSo() {
     byte[] empty = {};
@@ -25,26 +27,33 @@ class BatchDecoderTest {
     var batch =
         MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(0, empty, empty, headers));
 
-    assertThatThrownBy(() -> new BatchDecoder(1 << 20).decode(batch))
+    assertThatThrownBy(() -> decode(batch))
         .isInstanceOf(InvalidRecordException.class)
         .hasMessage("A record may have at most 1000 headers.");
   }
 
   @Test
   void aBatchThatOthersHaveCrowdedOutMayBeRetried() {
-    var decoder = new BatchDecoder(1 << 20);
-    assertThatThrownBy(() -> decoder.decode(zeros(17, 1_000_000)))
+    assertThatThrownBy(() -> decode(zeros(17, 1_000_000)))
         .isInstanceOf(RecordTooLargeException.class);
 
-    assertThatThrownBy(() -> decoder.decode(zeros(1, 1))).isInstanceOf(RetriableException.class);
+    assertThatThrownBy(() -> decode(zeros(1, 1))).isInstanceOf(RetriableException.class);
   }
 
   @Test
   void andSoMayOneThatIsBeyondTheirNumberOfRecords() {
-    var decoder = new BatchDecoder(1 << 20);
-    decoder.decode(zeros(200_000, 1));
+    decode(zeros(200_000, 1));
 
-    assertThatThrownBy(() -> decoder.decode(zeros(1, 1))).isInstanceOf(RetriableException.class);
+    assertThatThrownBy(() -> decode(zeros(1, 1))).isInstanceOf(RetriableException.class);
+  }
+
+  private DecodedBatch decode(MemoryRecords batch) {
+    return decoder.decode(
+        batch,
+        false,
+        (refusal, index) -> {
+          throw refusal;
+        });
   }
 
   private static MemoryRecords zeros(int records, int bytesEach) {

@@ -4,22 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keel.client.Start;
 import dev.keel.client.internal.InternalClient;
-import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.cluster.Address;
-import dev.keel.protocol.cluster.ClusterMap;
-import dev.keel.runtime.access.Authenticator;
 import dev.keel.storage.StorageSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -27,15 +20,12 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 /** Sends one idempotent Kafka producer's batches, on connections to a simulated cluster. */
 abstract class IdempotentProducerScenario {
   static final String TOPIC = "arrivals";
-  static final Address LISTENER = new Address("broker-0", 9092);
-
-  static final short PRODUCE_VERSION = 12;
 
   SimCluster cluster = new SimCluster(1, 5, StorageSettings.DEFAULT);
   final List<KafkaExchange> exchanges = new ArrayList<>();
 
   ProduceResponder connect() {
-    return connect(LISTENER);
+    return connect(SimListener.ADDRESS);
   }
 
   ProduceResponder connect(Address listener) {
@@ -43,14 +33,7 @@ abstract class IdempotentProducerScenario {
   }
 
   ProduceResponder connect(Address listener, InternalClient client) {
-    var settings = new KafkaListenerSettings(listener, listener, List.of(LISTENER), Map.of());
-    return new ProduceResponder(
-        new ConnectionContext(client, Runnable::run, () -> cluster.world().now().toNanos()),
-        ClusterMap.DEFAULT_MAX_RECORD_BYTES,
-        new MetadataResponder(
-            new ListenerDirectory(settings, Optional::empty, () -> false),
-            cluster.client().admin()),
-        new MemoryBudget(1 << 20));
+    return SimListener.alone(cluster, client, listener, Map.of()).connect();
   }
 
   Errors answer(ProduceResponder connection, int epoch, int sequence, String... keys) {
@@ -73,21 +56,9 @@ abstract class IdempotentProducerScenario {
                         firstMillis + i, keys[i].getBytes(UTF_8), keys[i].getBytes(UTF_8)))
             .toArray(SimpleRecord[]::new);
     var batch =
-        new PartitionProduceData()
-            .setRecords(
-                MemoryRecords.withIdempotentRecords(
-                    Compression.NONE, 7, (short) epoch, sequence, records));
-    var request = new ProduceRequestData();
-    request.topicData().add(new TopicProduceData().setName(TOPIC).setPartitionData(List.of(batch)));
-    exchanges.add(new KafkaExchange(new MemoryBudget(1 << 20)));
-    return connection
-        .produce(
-            request,
-            PRODUCE_VERSION,
-            Authenticator.disabled().authenticate(null, "test"),
-            exchanges.getLast())
-        .thenApply(
-            response -> response.responses().iterator().next().partitionResponses().getFirst())
+        MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) epoch, sequence, records);
+    exchanges.add(SimListener.newExchange());
+    return SimListener.produce(connection, TOPIC, batch, -1, exchanges.getLast())
         .thenApply(response -> Errors.forCode(response.errorCode()));
   }
 

@@ -7,10 +7,7 @@ import dev.keel.lab.fuzz.FuzzInput;
 import dev.keel.lab.fuzz.FuzzedCluster;
 import dev.keel.lab.fuzz.Fuzzer;
 import dev.keel.protocol.access.AccessSecret;
-import dev.keel.protocol.cluster.Address;
-import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.runtime.access.Authenticator;
-import dev.keel.runtime.access.Principal;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -18,13 +15,9 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -39,7 +32,6 @@ public final class KafkaFuzzer implements Fuzzer {
   private static final int LENGTH_AT = 8;
   private static final int CHECKSUM_AT = 17;
   private static final int ATTRIBUTES_AT = 21;
-  private static final Address LISTENER = new Address("broker-0", 9092);
 
   private static final Authenticator WITH_TOKENS =
       new Authenticator(new AccessSecret(0, Bytes.wrap(new byte[32])));
@@ -52,34 +44,21 @@ public final class KafkaFuzzer implements Fuzzer {
       target = new FuzzedCluster();
     }
     InternalClient client = target.cluster().client();
-    var metadata =
-        new MetadataResponder(
-            new ListenerDirectory(
-                new KafkaListenerSettings(LISTENER, LISTENER, List.of(LISTENER), Map.of("wide", 4)),
-                Optional::empty,
-                () -> false),
-            client.admin());
+    var listener =
+        SimListener.alone(target.cluster(), client, SimListener.ADDRESS, Map.of("wide", 4));
     var budget = new MemoryBudget(128 << 20);
-    var produces =
-        new ProduceResponder(
-            new ConnectionContext(client, Runnable::run, () -> 0),
-            ClusterMap.DEFAULT_MAX_RECORD_BYTES,
-            metadata,
-            budget);
+    var produces = listener.connect(budget);
     var exchange = new KafkaExchange(budget);
     var sasl = new SaslSession(input.oneIn(8) ? WITH_TOKENS : Authenticator.disabled(), "fuzzer");
     if (input.oneIn(2)) {
-      Principal anyone = Authenticator.disabled().authenticate(null, "fuzzer");
       target
           .cluster()
-          .await(
-              produces.produce(
-                  requestWith(batchOf(input)),
-                  IdempotentProducerScenario.PRODUCE_VERSION,
-                  anyone,
-                  exchange));
+          .await(SimListener.produce(produces, FuzzedCluster.TOPIC, batchOf(input), 0, exchange));
     } else {
-      dispatchAll(new KafkaRequestDispatcher(sasl, metadata, produces), input, budget);
+      dispatchAll(
+          new KafkaRequestDispatcher(sasl, listener.metadata, produces, listener.refusals),
+          input,
+          budget);
     }
     produces.close();
   }
@@ -96,17 +75,6 @@ public final class KafkaFuzzer implements Fuzzer {
       target.cluster().runUntil(response::isDone);
       exchange.release();
     }
-  }
-
-  private static ProduceRequestData requestWith(MemoryRecords batch) {
-    var request = new ProduceRequestData();
-    request
-        .topicData()
-        .add(
-            new TopicProduceData()
-                .setName(FuzzedCluster.TOPIC)
-                .setPartitionData(List.of(new PartitionProduceData().setRecords(batch))));
-    return request;
   }
 
   /** The records are compressed as the header says, and may be changed after that. */

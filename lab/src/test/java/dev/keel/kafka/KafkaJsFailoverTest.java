@@ -1,5 +1,6 @@
 package dev.keel.kafka;
 
+import static dev.keel.kafka.SimListener.settingsOf;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,8 +8,6 @@ import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.KafkaEndpoint;
-import dev.keel.runtime.access.Authenticator;
-import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -140,17 +139,6 @@ class KafkaJsFailoverTest extends IdempotentProducerScenario {
         .isEqualTo(first.address().host());
   }
 
-  /** Sends that wait for the lock still go to the former leader. */
-  @Test
-  @ExpectedToFail(bug = 327, with = "the seeds")
-  void norIfItsConnectionWasResetMeanwhile() {
-    SimBroker first = addListenersUntilTheLeaderIsASeed();
-
-    assertThat(seedsIn(askAt(first, List.of(TOPIC), false)))
-        .as("the seeds")
-        .doesNotContain(first.address().host());
-  }
-
   /** The retry of a send to several leaders can leave a topic out. */
   @Test
   void allItsTopicsHaveOneLeader() {
@@ -170,8 +158,8 @@ class KafkaJsFailoverTest extends IdempotentProducerScenario {
         connect()
             .produce(
                 new ProduceRequestData(),
-                PRODUCE_VERSION,
-                Authenticator.disabled().authenticate(null, "test"),
+                SimListener.PRODUCE_VERSION,
+                SimListener.FEED,
                 new KafkaExchange(new MemoryBudget(1 << 20)));
 
     assertThat(new ProduceResponse(cluster.await(answer)).errorCounts())
@@ -267,23 +255,15 @@ class KafkaJsFailoverTest extends IdempotentProducerScenario {
   }
 
   private MetadataResponse askAt(SimBroker listener, List<String> topics, boolean producesHere) {
-    var directory =
-        new ListenerDirectory(
-            settingsOf(listener), listener.node()::view, listener.node()::seemsCutOff);
     return new MetadataResponse(
         cluster.await(
-            new MetadataResponder(directory, cluster.client().admin())
+            SimListener.of(listener, cluster, cluster.client())
+                .metadata
                 .describe(
                     new MetadataRequest.Builder(topics, false).build(METADATA_VERSION),
-                    "feed",
+                    SimListener.FEED,
                     producesHere,
-                    Authenticator.disabled().authenticate(null, "test"),
                     new KafkaExchange(new MemoryBudget(1 << 20)))),
         METADATA_VERSION);
-  }
-
-  private static KafkaListenerSettings settingsOf(SimBroker broker) {
-    var address = new Address(broker.address().host(), 9092);
-    return new KafkaListenerSettings(address, address, List.of(), Map.of());
   }
 }

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.Start;
 import dev.keel.gateway.http.MemoryBudget;
-import dev.keel.runtime.access.Authenticator;
-import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -61,17 +59,7 @@ class KafkaJsSendBatchTest extends IdempotentProducerScenario {
     assertThat(stored()).containsExactlyInAnyOrder("x", "later" + sends);
   }
 
-  /** After a reset KafkaJS can hold two connections to its leader, and sends on both. */
-  @Test
-  @ExpectedToFail(bug = 317, with = "the stored records")
-  void oneSendThatGoesOutOnTwoConnectionsIsStoredOnce() {
-    sendBatch(connect(), 0, "a");
-    sendBatch(connect(), 1, "a");
-
-    assertAllTopicsHave("a");
-  }
-
-  /** These are the same requests as in the test above, so no broker can pass both. */
+  /** KafkaJS can make these requests of one send too. Kafka then stores both as well. */
   @Test
   void twoEqualSendsAroundAResetAreBothStored() {
     assertThat(sendBatch(connect(), 0, "a")).isTrue();
@@ -111,7 +99,7 @@ class KafkaJsSendBatchTest extends IdempotentProducerScenario {
         connection.produce(
             request,
             KAFKAJS_VERSION,
-            Authenticator.disabled().authenticate(null, "test"),
+            SimListener.FEED,
             new KafkaExchange(new MemoryBudget(1 << 20)));
     return new ProduceResponse(cluster.await(answer)).errorCounts().keySet();
   }

@@ -7,7 +7,6 @@ import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.cluster.Address;
-import dev.keel.runtime.access.Authenticator;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -75,7 +74,7 @@ class LeaderAddressTest {
     cluster.runFor(Duration.ofSeconds(10));
     var directory =
         new ListenerDirectory(settings, broker.node()::view, broker.node()::seemsCutOff);
-    listeners.put(broker, new MetadataResponder(directory, cluster.client().admin()));
+    listeners.put(broker, new MetadataResponder(directory, cluster.client()));
   }
 
   private SimBroker leaderNamedBy(SimBroker listener) {
@@ -93,9 +92,8 @@ class LeaderAddressTest {
             requireNonNull(listeners.get(listener))
                 .describe(
                     new MetadataRequest.Builder(List.of(TOPIC), false).build((short) 9),
-                    "feed",
+                    SimListener.FEED,
                     false,
-                    Authenticator.disabled().authenticate(null, "test"),
                     new KafkaExchange(new MemoryBudget(1 << 20))));
     for (var node : answer.brokers()) {
       assertThat(hostsById.computeIfAbsent(node.nodeId(), id -> node.host()))

@@ -4,15 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.VnodeRequest;
-import dev.keel.runtime.access.Authenticator;
-import dev.keel.runtime.access.Principal;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -40,21 +35,15 @@ class ListingFloodTest {
 
   @Test
   void onlyAFewOfKafkasAnswersAreMadeBeforeOneIsWritten() {
-    Address listener = new Address("localhost", 9092);
-    var settings = new KafkaListenerSettings(listener, listener, List.of(listener), Map.of());
-    var metadata =
-        new MetadataResponder(
-            new ListenerDirectory(settings, Optional::empty, () -> false),
-            cluster.client().admin());
+    var metadata = SimListener.alone(cluster).metadata;
     MetadataRequest all = MetadataRequest.Builder.allTopics().build((short) 9);
-    Principal anyone = Authenticator.disabled().authenticate(null, "test");
     var budget = new MemoryBudget(1 << 20);
     List<KafkaExchange> exchanges =
         Stream.generate(() -> new KafkaExchange(budget)).limit(100).toList();
 
     var answers =
         exchanges.stream()
-            .map(each -> metadata.describe(all, "feed", false, anyone, each))
+            .map(each -> metadata.describe(all, SimListener.FEED, false, each))
             .toList();
     cluster.runFor(Duration.ofSeconds(1));
 

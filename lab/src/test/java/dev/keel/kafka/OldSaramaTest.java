@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.common.TopicSettings;
 import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.lab.cluster.harness.SimClient;
-import dev.keel.runtime.access.Authenticator;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -61,7 +60,9 @@ class OldSaramaTest extends IdempotentProducerScenario {
     for (int i = 0; i < 30; i++) {
       var late =
           produce(
-              connect(LISTENER, slow.keel()), 3, batch(TOPIC, 3 * i, "a" + i, "b" + i, "c" + i));
+              connect(SimListener.ADDRESS, slow.keel()),
+              3,
+              batch(TOPIC, 3 * i, "a" + i, "b" + i, "c" + i));
       cluster.runFor(Duration.ofNanos(300_000L * i));
       slow.machine().pause();
       assertThat(answers(connect(), batch(TOPIC, 3 * i + 1, "b" + i, "c" + i))).isEqualTo(STORED);
@@ -117,7 +118,7 @@ class OldSaramaTest extends IdempotentProducerScenario {
         .produce(
             request,
             (short) version,
-            Authenticator.disabled().authenticate(null, "test"),
+            SimListener.FEED,
             new KafkaExchange(new MemoryBudget(1 << 20)))
         .thenApply(
             response ->

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.cluster.Address;
-import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.runtime.access.Authenticator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
@@ -14,8 +12,6 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -66,24 +62,18 @@ class PipelinedRequestsTest {
   }
 
   private NioSocketChannel connection() throws InterruptedException {
-    var client = new SimCluster(1).client();
-    Address listener = new Address("localhost", 9092);
-    var settings = new KafkaListenerSettings(listener, listener, List.of(listener), Map.of());
-    var metadata =
-        new MetadataResponder(
-            new ListenerDirectory(settings, Optional::empty, () -> false), client.admin());
-    var produces =
-        new ProduceResponder(
-            new ConnectionContext(client, Runnable::run, () -> 0),
-            ClusterMap.DEFAULT_MAX_RECORD_BYTES,
-            metadata,
-            budget);
+    var listener = SimListener.alone(new SimCluster(1));
     var sasl = new SaslSession(Authenticator.disabled(), "test");
     var channel = new NioSocketChannel();
     thread.register(channel).sync();
     var connection =
         new KafkaConnection(
-            channel, new KafkaRequestDispatcher(sasl, metadata, produces), budget, () -> false);
+            channel,
+            new KafkaRequestDispatcher(
+                sasl, listener.metadata, listener.connect(budget), listener.refusals),
+            budget,
+            () -> false,
+            listener.refusals);
     connection.awaitAuthentication(sasl);
     channel.pipeline().addLast(connection);
     return channel;

@@ -37,7 +37,8 @@ class RecutResendTest extends IdempotentProducerScenario {
     cluster.createTopic(TOPIC, TopicSettings.DEFAULT.withMinRanges(4));
     SimClient slow = cluster.newClient();
     for (int i = 0; i < 30; i++) {
-      var late = send(connect(LISTENER, slow.keel()), 0, 4 * i, "a" + i, "b" + i, "c" + i);
+      var late =
+          send(connect(SimListener.ADDRESS, slow.keel()), 0, 4 * i, "a" + i, "b" + i, "c" + i);
       cluster.runFor(Duration.ofNanos(300_000L * i));
       slow.machine().pause();
       assertThat(answer(connect(), 0, 4 * i, "a" + i)).isEqualTo(Errors.NONE);

@@ -68,7 +68,7 @@ class ReusedNumbersTest extends IdempotentProducerScenario {
     cluster.createTopic(TOPIC);
     SimClient slow = cluster.newClient();
     for (int number = 0; number < 30; number++) {
-      var late = send(connect(LISTENER, slow.keel()), 0, number, "late" + number);
+      var late = send(connect(SimListener.ADDRESS, slow.keel()), 0, number, "late" + number);
       cluster.runFor(Duration.ofNanos(300_000L * number));
       slow.machine().pause();
       cluster.runFor(Duration.ofSeconds(1));

@@ -233,15 +233,17 @@ public final class BrokerCommand implements Runnable {
             .orElse(ClientOptions.DEFAULT);
     InternalClient client = InternalClient.connect(self.toString(), options, tls);
     client.runIn(new HostBroker(at.advertised(), () -> broker.node().view()));
-    kafkaSettings.ifPresent(
-        settings ->
-            KafkaListener.start(
-                settings,
-                tls == null ? null : tls.forGateway(),
-                client,
-                authenticator,
-                () -> broker.node().view(),
-                () -> broker.node().seemsCutOff()));
+    Optional<KafkaListener> kafkaListener =
+        kafkaSettings.map(
+            settings ->
+                KafkaListener.start(
+                    settings,
+                    tls == null ? null : tls.forGateway(),
+                    client,
+                    authenticator,
+                    () -> broker.node().view(),
+                    () -> broker.node().seemsCutOff(),
+                    metrics::countKafkaRefusal));
     Gateway.start(
         at.http(),
         tls,
@@ -283,8 +285,9 @@ public final class BrokerCommand implements Runnable {
 
     CompletableFuture<Done> handedOver = new CompletableFuture<>();
     broker.node().handOver(() -> handedOver.complete(Done.DONE));
-    // Nothing is closed. All that was acknowledged is flushed, so every start is a recovery.
+    // No file is closed. All that was acknowledged is flushed, so every start is a recovery.
     handedOver.join();
+    kafkaListener.ifPresent(KafkaListener::stop);
   }
 
   private Authenticator authenticator() {

@@ -35,6 +35,12 @@ public final class MetricsEndpoint {
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final BrokerMetrics broker = BrokerMetrics.in(registry);
   private final HostMetrics host = new HostMetrics(new MetricFactory(registry));
+  private final Counter kafkaRefusals =
+      new MetricFactory(registry)
+          .counter(
+              "kafka_refusals_total",
+              "Records, batches, requests and connections that the Kafka listener refused, by Kafka's error code.",
+              "code");
   private final PrometheusTextFormatWriter format = PrometheusTextFormatWriter.create();
 
   /** Reading the disk's size may block, and the JVM's metrics are slow to load. */
@@ -60,6 +66,10 @@ public final class MetricsEndpoint {
 
   public HostMetrics host() {
     return host;
+  }
+
+  public void countKafkaRefusal(String code) {
+    kafkaRefusals.labelValues(code).inc();
   }
 
   /** {@code sampler} brings the broker's gauges up to date, and then runs its argument. */

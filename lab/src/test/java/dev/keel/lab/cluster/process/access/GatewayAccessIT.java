@@ -113,8 +113,9 @@ class GatewayAccessIT {
   void kafka() throws IOException {
     try (var anonymous = new KafkaTokenCaller(CLUSTER.kafka())) {
       var versions = (ApiVersionsResponse) anonymous.ask(new ApiVersionsRequestData(), 0);
-      Stream<String> served =
+      Stream<String> listed =
           versions.data().apiKeys().stream().map(api -> ApiKeys.forId(api.apiKey()).name());
+      Stream<String> served = Stream.concat(listed, Stream.of(ApiKeys.LIST_OFFSETS.name()));
 
       assertEnforced(served, ROWS.kafkaRows(), PUBLIC_KAFKA_REQUESTS);
     }

@@ -28,6 +28,7 @@ import keel.v1.ProduceRequest;
 import keel.v1.ReadRequest;
 import keel.v1.Token;
 import keel.v1.Topic;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -147,6 +148,7 @@ record GatewayAccessRows(TokenCluster cluster, GrpcTokenCaller grpc) {
             9,
             SEE_TOPIC),
         kafka(new InitProducerIdRequestData().setTransactionalId(null), 4),
+        kafka(new DescribeClusterRequestData(), 0),
         kafka(new FetchRequestData(), 12),
         kafka(new ListOffsetsRequestData(), 7),
         kafka(new FindCoordinatorRequestData(), 3));

@@ -2,8 +2,8 @@ package dev.keel.lab.cluster.process.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
@@ -11,22 +11,26 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Node;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FrozenListenerIT {
-  /** The target is 2 s. This is under the producer's own timeout, and enough on a busy machine. */
+  /** The target is 2 s. This is under the default request timeout, and enough on a busy machine. */
   private static final Duration ALLOWED = Duration.ofSeconds(25);
+
+  private static final Map<String, Object> SHORT_TIMEOUTS =
+      Map.of("request.timeout.ms", 1000, "socket.connection.setup.timeout.ms", 500);
 
   @AutoClose private final KafkaTestCluster cluster = new KafkaTestCluster();
 
-  /** In the control the listener's broker is killed. */
+  /** At a frozen listener the producer can only wait out its own timeout, as at Kafka's. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  @ExpectedToFail(bug = 78, with = "the record after the fault", cases = 2)
-  void aProducerWithItsDefaultSettingsMovesOn(boolean frozen)
-      throws ExecutionException, InterruptedException {
+  @CsvSource({"false, true", "true, true", "false, false", "true, false"})
+  void aProducerMovesOnFromAKilledListenerAndWithShortTimeoutsFromAFrozenOne(
+      boolean frozen, boolean idempotent) throws ExecutionException, InterruptedException {
     String topic = cluster.createTopic("arrivals");
-    var producer = cluster.javaProducer(Map.of());
+    Map<String, Object> settings = new HashMap<>(frozen ? SHORT_TIMEOUTS : Map.of());
+    settings.put("enable.idempotence", idempotent);
+    var producer = cluster.javaProducer(settings);
     try {
       producer.send(new ProducerRecord<>(topic, "ship-7", "docked")).get();
       int broker = brokerAt(producer.partitionsFor(topic).getFirst().leader());

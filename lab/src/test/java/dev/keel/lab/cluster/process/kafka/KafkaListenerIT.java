@@ -18,14 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.errors.GroupAuthorizationException;
-import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -35,7 +31,6 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -62,7 +57,8 @@ class KafkaListenerIT {
       producer.send(record).get();
     }
     CommandResult kcat =
-        kcat("-P", "-t", topic, "-K:", "-z", codec, "-H", "port=Kristiansand", "-d", "msg")
+        cluster
+            .kcat("-P", "-t", topic, "-K:", "-z", codec, "-H", "port=Kristiansand", "-d", "msg")
             .type(("ship-7:" + value + "\n").getBytes(UTF_8))
             .finish();
 
@@ -214,9 +210,9 @@ class KafkaListenerIT {
     try (KafkaProducer<String, String> producer =
         cluster.javaProducer(Map.of("max.request.size", 8 << 20))) {
       producer.send(new ProducerRecord<>(topic, "a", "a1")).get();
-      ProducerRecord<String, String> binary = new ProducerRecord<>(topic, "a", "binary");
-      binary.headers().add("trace", new byte[] {(byte) 0xff});
-      assertThatThrownBy(producer.send(binary)::get).hasMessageContaining("must be text");
+      ProducerRecord<String, String> crowded = new ProducerRecord<>(topic, "a", "crowded");
+      IntStream.range(0, 1001).forEach(i -> crowded.headers().add("h" + i, null));
+      assertThatThrownBy(producer.send(crowded)::get).hasMessageContaining("1000 headers");
       assertThatThrownBy(producer.send(new ProducerRecord<>(topic, "a", "x".repeat(5 << 20)))::get)
           .hasMessageContaining("at most");
       producer.send(new ProducerRecord<>(topic, "a", "a2")).get();
@@ -230,7 +226,8 @@ class KafkaListenerIT {
     String topic = cluster.createTopic("guarded");
     MemoryRecords damaged = batch(9, 0, "a1");
     damaged.buffer().put(damaged.sizeInBytes() - 2, (byte) 0);
-    Header header = new RecordHeader("twice", new byte[0]);
+    Header[] tooMany =
+        Collections.nCopies(1001, new RecordHeader("h", new byte[0])).toArray(Header[]::new);
     SimpleRecord zeros = new SimpleRecord(new byte[500_000]);
     byte[] claimsTwoGigabytes = {-2, -1, -1, -1, 7};
 
@@ -243,9 +240,7 @@ class KafkaListenerIT {
     assertRefused(
         topic,
         MemoryRecords.withRecords(
-            Compression.NONE,
-            zeros,
-            new SimpleRecord(0, new byte[0], new byte[0], new Header[] {header, header})),
+            Compression.NONE, zeros, new SimpleRecord(0, new byte[0], new byte[0], tooMany)),
         Errors.INVALID_RECORD);
     for (String codec : List.of("gzip", "snappy", "lz4", "zstd")) {
       Compression compression = Compression.of(codec).build();
@@ -286,37 +281,14 @@ class KafkaListenerIT {
     }
   }
 
-  @Test
-  void consumersAndTransactionsAreRefusedAndDoNotHang() {
-    String topic = cluster.createTopic("unread");
-    try (var producer = cluster.javaProducer(Map.of("transactional.id", "billing"));
-        var consumer =
-            new KafkaConsumer<>(
-                Map.<String, Object>of(
-                    "bootstrap.servers", cluster.listener(0), "group.id", "billing"),
-                new StringDeserializer(),
-                new StringDeserializer())) {
-      assertThatThrownBy(producer::initTransactions)
-          .isInstanceOf(TransactionalIdAuthorizationException.class);
-      consumer.subscribe(List.of(topic));
-      assertThatThrownBy(() -> consumer.poll(TestProcess.PATIENCE))
-          .isInstanceOf(GroupAuthorizationException.class);
-    }
-
-    assertThat(kcat("-G", "billing", topic).finish().stderr()).contains("takes only producers");
-    assertThat(kcat("-C", "-t", topic).finish().stderr()).contains("authorization failed");
-  }
-
-  private TestProcess kcat(String... arguments) {
-    return cluster.start(
-        Stream.concat(Stream.of("kcat", "-b", cluster.listener(0)), Stream.of(arguments))
-            .toArray(String[]::new));
-  }
-
   private void assertRefused(String topic, MemoryRecords records, Errors error) throws IOException {
     try (var client = new RawKafkaClient(cluster.listener(0))) {
       assertThat(client.produce(topic, records).answer()).isEqualTo(error);
-      assertThat(client.isClosedByListener()).isTrue();
+      if (records.firstBatch().hasProducerId()) {
+        assertThat(client.isClosedByListener()).isTrue();
+      } else {
+        assertThat(client.produce(topic, records).answer()).as("the next answer").isEqualTo(error);
+      }
     }
   }
 

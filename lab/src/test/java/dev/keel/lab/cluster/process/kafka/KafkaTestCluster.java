@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -48,6 +49,12 @@ final class KafkaTestCluster implements AutoCloseable {
 
   TestProcess start(String... command) {
     return brokers.sandbox().start(Map.of(), List.of(command));
+  }
+
+  TestProcess kcat(String... arguments) {
+    return start(
+        Stream.concat(Stream.of("kcat", "-b", listener(0)), Stream.of(arguments))
+            .toArray(String[]::new));
   }
 
   /** It is told of the first listener alone. */

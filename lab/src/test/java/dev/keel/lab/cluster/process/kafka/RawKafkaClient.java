@@ -31,11 +31,17 @@ final class RawKafkaClient implements AutoCloseable {
   private static final short VERSION = 9;
 
   private final Socket socket;
+  private short acks = -1;
 
   RawKafkaClient(String address) throws IOException {
     Address listener = Address.parseAll(address).getFirst();
     socket = new Socket(listener.host(), listener.port());
     socket.setSoTimeout((int) TestProcess.PATIENCE.toMillis());
+  }
+
+  /** A batch without idempotence, of one record without a key. */
+  static MemoryRecords plain(String value) {
+    return MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(value.getBytes(UTF_8)));
   }
 
   /** A batch of an idempotent producer. The first letter of each value is its key. */
@@ -52,12 +58,17 @@ final class RawKafkaClient implements AutoCloseable {
             .toArray(SimpleRecord[]::new));
   }
 
+  RawKafkaClient withoutAcks() {
+    acks = 0;
+    return this;
+  }
+
   RawKafkaClient produce(String topic, MemoryRecords records) throws IOException {
     return produce(topic, List.of(new PartitionProduceData().setRecords(records)));
   }
 
   RawKafkaClient produce(String topic, List<PartitionProduceData> partitions) throws IOException {
-    ProduceRequestData request = new ProduceRequestData().setAcks((short) -1);
+    ProduceRequestData request = new ProduceRequestData().setAcks(acks);
     request.topicData().add(new TopicProduceData().setName(topic).setPartitionData(partitions));
     RequestHeader header = header();
     ByteBuffer bytes =
