@@ -103,6 +103,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Subscriptions](subscriptions.md): a handler for each record, with commits that follow what is done.
 - [Bunched keys](bunched-keys.md): looking ahead for idle handlers, and committing each key by itself.
 - [The Kafka listener](kafka-listener.md): one partition, led by node 0, so that resends stay in order.
+- [Leader epochs for Kafka's producers](kafka-leader-epochs.md): order without idempotence, and what it loses beside Kafka.
 - [Stateless HTTP](http-keeps-no-state.md): any broker serves any request.
 - [The gRPC API](grpc-api.md): callers keep the state, deliveries are pulled, and a stream reads ahead.
 - [The listeners against their specifications](listeners-and-their-specifications.md): which statuses changed, and which differences stay.

@@ -82,7 +82,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [75](bugs/75-paused-large-minority.md) | Above 13 brokers, a paused broker of a minority took records long after the cut | fixed |
 | [76](bugs/76-congested-minority.md) | A minority on a congested network took records after 5 s | fixed |
 | [77](bugs/77-growth-during-tie.md) | A tie that became a minority took records for ever | fixed |
-| [78](bugs/78-gateway-failover.md) | At one broker's pause or cut, the clients of its gateways waited 3 to 26 s, against 2 | **open** |
+| [78](bugs/78-gateway-failover.md) | At one broker's pause or cut, the clients of its gateways waited 3 to 26 s, against 2 | fixed, but for a limit of Kafka's clients |
 | [79](bugs/79-stale-host-name.md) | A broker at a new IP address was out of its peers' reach for 20 s | fixed |
 | [80](bugs/80-torn-group-taken-for-damage.md) | A torn journal group passed for damage, so a power cut quarantined a sound disk | fixed |
 | [81](bugs/81-failed-stat-taken-for-absence.md) | One failed `stat` at a start quarantined a sound disk | fixed |
@@ -169,7 +169,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [163](bugs/163-equal-record-refused-for-ever.md) | A Kafka producer that sent an equal record after a failure was refused for ever | fixed |
 | [164](bugs/164-gate-behind-the-fair-queue.md) | With four to nine brokers, groups' requests escaped the fair queue | fixed |
 | [165](bugs/165-roster-names-topics.md) | Any token could read the names of the topics in `--kafka-partitions` | fixed |
-| [166](bugs/166-change-of-leader-reorders.md) | A change of leader reorders a Kafka producer without idempotence, though nothing is retried | **open** |
+| [166](bugs/166-change-of-leader-reorders.md) | A change of leader reorders a Kafka producer without idempotence, though nothing is retried | fixed |
 | [167](bugs/167-recovery-below-live-cursors.md) | A vnode's recovery could go on below live cursors, so a group skipped new records | fixed |
 | [168](bugs/168-segment-cut-off-through-a-recovery.md) | Replicas that were cut off through a vnode's recovery acknowledged records that were lost | fixed |
 | [169](bugs/169-tail-takes-lost-ids.md) | A recovery gave a failed writer's unacknowledged records the ids of others | fixed |
@@ -316,7 +316,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [314](bugs/314-frozen-member-keeps-keys-under-quota.md) | The fix of 296 let a frozen member under a quota keep its keys for up to 60 s | fixed |
 | [315](bugs/315-kafkajs-sendbatch-refused-for-minutes.md) | After one killed broker, an idempotent KafkaJS `sendBatch` was refused for minutes | fixed |
 | [316](bugs/316-kafkajs-stops-when-listeners-are-added.md) | Adding Kafka listeners stopped busy idempotent KafkaJS producers for good | fixed |
-| [317](bugs/317-kafkajs-sendbatch-stored-twice.md) | After a reset connection, an idempotent KafkaJS `sendBatch` can be stored twice | **open** |
+| [317](bugs/317-kafkajs-sendbatch-stored-twice.md) | After a reset connection, an idempotent KafkaJS `sendBatch` can be stored twice | a limit of KafkaJS |
 | [318](bugs/318-copy-takes-a-missed-brokers-map.md) | A copy took the map of a missed broker that was never stopped | fixed |
 | [319](bugs/319-lag-of-zero-on-a-failure.md) | A group that could not read was said to have a lag of exactly 0 | fixed |
 | [320](bugs/320-resend-in-another-tail.md) | `orphans republish` stores a record twice if its resend is in another orphaned tail | fixed |
@@ -325,7 +325,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [323](bugs/323-recovery-puts-a-republished-tail-back.md) | A recovery with no survivor puts a republished tail back into its topic | fixed |
 | [324](bugs/324-java-2-0-stranded-by-a-dead-seed.md) | Kafka's Java producer 2.0 was stranded when its leader and its only seed were dead | fixed |
 | [326](bugs/326-recovery-believes-higher-taken-back-terms.md) | A recovery believes a history that was taken back, if that has the higher terms | fixed |
-| [327](bugs/327-kafkajs-mislabels-its-leader.md) | KafkaJS can mislabel its connection to the leader, and then fails every send | **open** |
+| [327](bugs/327-kafkajs-mislabels-its-leader.md) | KafkaJS can mislabel its connection to the leader, and then fails every send | a limit of KafkaJS |
 | [328](bugs/328-unmarked-copy-of-a-republished-tail.md) | A recovery puts a republished tail back, from a copy that no audit has marked | fixed |
 | [329](bugs/329-tunnel-hides-a-frozen-broker.md) | A tunnel's relay hid a frozen broker from a gateway | fixed |
 | [330](bugs/330-snapshot-of-a-broker-that-was-down.md) | A snapshot of a broker that was down takes the map of brokers that a restore missed | contained; the rest has no fix |
@@ -338,6 +338,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [337](bugs/337-deleted-topic-returns-at-a-second-recovery.md) | After the fix of 326, a deleted topic could return at a second recovery | fixed |
 | [338](bugs/338-copy-takes-the-map-of-a-missed-half.md) | The fix of 336 let a restored copy take the map of a missed half | fixed |
 | [365](bugs/365-second-recovery-revives-a-given-up-history.md) | A second recovery took up parts of the history that the first had given up | fixed |
+| [390](bugs/390-one-kafka-record-fails-others.md) | One refused Kafka record failed, lost or reordered the good ones behind it | fixed |
 | [400](bugs/400-stopped-group-has-no-lag.md) | A group that missing records had stopped had a lag of 0 | fixed |
 | [401](bugs/401-lag-of-a-hot-key.md) | The lag of a hot key was an eighth of the truth | fixed |
 | [402](bugs/402-abandoned-groups-hide-a-stalled-one.md) | Abandoned groups hid a stalled one from the alerts | fixed |

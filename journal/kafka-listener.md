@@ -3,6 +3,7 @@
 **Problem.** Feeds that speak Kafka should move by a change of address, and an idempotent producer's resend must be stored once, whichever broker's listener gets it.
 
 Since [bug 3](bugs/03-kafka-gap-loses-records.md) the topic's vnode checks for gaps, and since [bug 54](bugs/54-epochs-use-up-names.md) a name has no epoch. Since [bug 102](bugs/102-batch-in-flight-stored-again.md) it also notes each batch before it is stored. The speeds below are from before those.
+Producers without idempotence now have [leader epochs](kafka-leader-epochs.md), and since [bug 390](bugs/390-one-kafka-record-fails-others.md) a refusal leaves their connection open.
 
 **No state of its own.** A Kafka producer id and epoch become the name of a Keel producer, and Kafka's sequence numbers become its numbers. The writers then deduplicate as for any named producer.
 Producer ids are random, so nothing allocates them. Kafka's numbers wrap at 2^31, after which every record would pass for a duplicate, so the listener refuses that batch with the error that starts a new epoch.
@@ -19,6 +20,10 @@ In `KafkaFailoverIT` it came back to an old connection with later numbers, and t
 **One partition, by default.** More would each take a name in every range, and make batches smaller, and Keel spreads the keys anyway.
 
 **Few seeds.** A producer needs somewhere to ask when its listener fails. Listing all 400 brokers would put them in every metadata response, and librdkafka starts a thread for each.
+
+**Saying "not supported".** Authorization errors stopped the clients, but sent people to check their rights. `UNSUPPORTED_VERSION` does as well, with three exceptions that trials showed.
+Java's consumer retries it for `ListOffsets`, so that request is not listed. It fetches 10,000 times a second if the error is on the whole `Fetch`, so it is on the partitions.
+librdkafka retried `UNSUPPORTED_VERSION` and `INVALID_TRANSACTION_TIMEOUT` for a transaction's coordinator without a word, so it is still denied, and then shows Keel's reason.
 
 **Bad input must not exhaust the heap**, since the broker would exit. Kafka's classes parse the messages, but `BoundedRequestReader` counts their fields,
 and `BoundedDecompression` and `BatchDecoder` check each claimed size before anything is allocated.

@@ -15,4 +15,4 @@ In `checks/clients/check.py . --clients rdkafka,kafka --faults cut,pause,kill,is
 **Test:** `LeaderAddressTest`, and `KafkaFailoverIT` for order and duplicates across changes of leader.
 
 **Cost:** A new field in the roster. A producer must reach every listener, and one with many topics has several connections. The producers of one topic that share a `client.id` share a listener.
-A leader also changes when a broker is suspected or returns, which can [reorder](166-change-of-leader-reorders.md) the records in flight of a producer without idempotence.
+A leader also changes when a broker is suspected or returns, which until [leader epochs](../kafka-leader-epochs.md) could [reorder](166-change-of-leader-reorders.md) the records in flight of a producer without idempotence.

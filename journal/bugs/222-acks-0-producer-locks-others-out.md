@@ -7,8 +7,8 @@ Two with `acks=0` lost 7% of their records, and nobody was told.
 
 **Cause:** that fix gave all producers of one topic and client id one name, which the listeners took from each other. Each batch at the stand-in took it back, and each taking fenced the other listener's records.
 
-**Fix:** the fix of 166 is undone. Each connection has its own unnamed producer again, so none depends on another.
+**Fix:** that fix of 166 was undone. With its successor, [leader epochs](../kafka-leader-epochs.md), no batch replaces a fit leader, and the metadata names the stand-in to both producers.
 
-**Test:** `PlainProduceTest.producersAtTwoListenersDoNotHarmEachOther`.
+**Test:** `PlainProduceTest.aProducerThatBeginsAfterALeadersReturnHarmsNoOther`, and `batchesAtAnotherListenerNeverMoveTheLeadership`.
 
-**Cost:** 166 is open again. Its request (tag 264), command (tag 47) and field of a name are gone from the formats. A batch without idempotence no longer waits for the vnode, or takes one of the topic's names.
+**Cost:** a broker that returns does not get those producers back.

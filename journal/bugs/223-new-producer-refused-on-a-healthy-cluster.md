@@ -6,8 +6,8 @@
 
 **Cause:** with that fix a listener that took a client id's name from another refused the connections that it had by then. It took the name only when a batch came, so it always refused that batch.
 
-**Fix:** the fix of 166 is undone, as for [222](222-acks-0-producer-locks-others-out.md).
+**Fix:** as for [222](222-acks-0-producer-locks-others-out.md).
 
-**Test:** `PlainProduceTest.aNewProducersFirstRecordIsStoredThoughTheLastUsedAnotherListener`.
+**Test:** `PlainProduceTest.aNewProducersFirstRecordIsStoredThoughTheLastUsedAStandIn`.
 
-**Cost:** 166 is open again.
+**Cost:** that of 222.

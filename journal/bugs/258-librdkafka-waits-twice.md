@@ -6,7 +6,7 @@
 
 **Cause:** librdkafka connects only to the brokers that it needs. With no other connection open it skips its refresh of the metadata, dials the frozen listener again, and asks only when that has timed out too. The next listener was also [cold](250-cold-gateway.md).
 
-**Fix:** that of bug 250, and other [settings](../../docs/from-kafka.md#producers). No listener can make a producer connect to it, or ask it. These producers ran side by side through the same pauses, all with a set-up timeout of 1 s but the last:
+**Fix:** that of bug 250, and other [settings](../../docs/from-kafka.md#when-a-broker-fails). No listener can make a producer connect to it, or ask it. These producers ran side by side through the same pauses, all with a set-up timeout of 1 s but the last:
 
 | `socket.timeout.ms` | Also | Waits | Over 2 s |
 |---|---|---|---|

@@ -16,4 +16,4 @@ Over kills and short pauses, with 3% of the requests' connections closed, four d
 **Test:** `KafkaJsFailoverTest.aRequestWithoutItsRecordsIsNotAcknowledged`, and `allItsTopicsHaveOneLeader`.
 
 **Cost:** that of 274. A producer that has mislabelled its leader now fails its sends, until it is replaced. In the second run above, repeated with the fix, one of 33 did, and none lost a record.
-That is the open bug [327](327-kafkajs-mislabels-its-leader.md).
+That is bug [327](327-kafkajs-mislabels-its-leader.md).
