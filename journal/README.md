@@ -32,6 +32,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Moving replicas](moving-replicas.md): the root plans, and each Raft group reconfigures one replica at a time.
 - [Joint configurations](joint-configurations.md): why a change of voters is safe, and outlives the loss of a zone.
 - [A model of the restart rule](restart-rule-model.md): the clauses that moves, splits, snapshots, reads and empty disks need, each with a mutant.
+- [The restart rule for segments](restart-rule-for-segments.md): placements name tenures, a seal waits for a quorum, and one watermark covers a disk's sealed copies.
 - [Testing the Raft core](testing-the-raft-core.md): a script for each former patch, and the planted faults that the fuzzer finds and misses.
 - [Splitting vnodes](splitting-vnodes.md): the map comes first, and the child's first snapshot stays in the parent's state until the child has a leader.
 - [Gossip and initialization](gossip-and-initialization.md): SWIM, and how racing `init` requests make only one cluster.

@@ -112,7 +112,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [106](bugs/106-snapshot-of-an-old-group.md) | A new replica of an old Raft group stalled its broker's control thread for seconds | fixed |
 | [107](bugs/107-stalled-root-shrink.md) | A shrink of the root that could not be made was never called off, so the root was never repaired | fixed |
 | [108](bugs/108-colliding-kafka-topics.md) | One Kafka request whose topic names had one hash code would stop the Kafka listener for over ten minutes | fixed |
-| [109](bugs/109-rollback-without-a-witness.md) | A restored disk whose only witness is down lets a seal leave out acknowledged records | **open** |
+| [109](bugs/109-rollback-without-a-witness.md) | A restored disk whose only witness is down lets a seal leave out acknowledged records | fixed |
 | [110](bugs/110-restore-under-wrong-clocks.md) | After a restore under a majority of wrong clocks, a saved cursor skips new records | fixed |
 | [111](bugs/111-too-large-renumbers.md) | Python and Node stored records twice if a request was too large after a smaller one had gone unanswered | fixed |
 | [112](bugs/112-a-timeout-for-each-part.md) | In an outage, a Python or Node producer took a whole timeout for every few records | fixed |
@@ -231,7 +231,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [226](bugs/226-two-slow-disks-keep-their-work.md) | Two slow disks of seven kept their work for good | fixed |
 | [227](bugs/227-dropped-read-ahead-livelock.md) | A crowd of members that polled with no wait never got another record | fixed |
 | [228](bugs/228-plain-throwables.md) | A handler that threw a plain `Throwable` hung its key | fixed |
-| [229](bugs/229-retention-taken-back.md) | After a late rollback that took back retention, the witness refuses a topic's new segments | **open** |
+| [229](bugs/229-retention-taken-back.md) | After a late rollback that took back retention, the witness refuses a topic's new segments | fixed |
 | [230](bugs/230-map-taken-back.md) | The witness of a late rollback brings back a cluster map that the root has lost | fixed |
 | [231](bugs/231-given-up-batch-stored-twice.md) | A batch that is taken for given up could be stored twice | fixed |
 | [232](bugs/232-cut-soon-after-a-heal.md) | A broker that was cut off within seconds of a heal stalled produces for over 2 s | fixed |

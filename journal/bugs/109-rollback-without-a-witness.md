@@ -6,6 +6,17 @@
 
 **Cause:** only the dead broker knows that the disk once held more.
 
+**Fix:** the restart rule. A start without the continuity proof begins a new tenure, which counts in no majority until its replica set has admitted it. So the two followers wait for the writer's disk, or for `keel cluster give-up`.
+See the rule [for segments](../restart-rule-for-segments.md) and [for Raft](../own-raft-core.md).
+
+**Test:** `LateRollbackTest.theLogKeepsThoseRecords`, and `sealing.RestartRuleTest` for each clause.
+
+**Cost:** if one broker is away and another has lost power, the ranges and vnodes that they share wait. A machine that goes back with its memory has its proof, and is still caught only by its peers.
+
+## Earlier fixes
+
+These made the loss rarer, and then repaired what they could. `DirectoryStamp`, `CommitWitnesses` and `OffVolumeWatermark` are gone. The argument below shows only that Keel must wait or risk the loss, and the choice to risk it was wrong.
+
 **Fix, for a restore of files:** a copy is not the same disk, as had been assumed: its files have other inode numbers and change times. A broker records those (`DirectoryStamp`), and one that finds them changed
 waits for every broker on the roster. A plain restart waits no longer than before.
 
@@ -22,7 +33,7 @@ A volume that is behind that file waits for every broker, as copied files do. Th
 A copy with a higher version, of a topic that is neither there nor remembered, was never in this history. It is listed as an orphaned tail, and the topic does not come back.
 Left: it is still discarded if the vnode deletes more than 256 other new topics before the witness's audit.
 
-**Open:** if that file is restored too, or is missing: a snapshot of the whole machine, a volume in a new machine, or in a container with no volume for that file, or a power cut just before the restore. Take brokers A, B and C, with C cut off from time *t*.
+**What they left open:** if that file is restored too, or is missing: a snapshot of the whole machine, a volume in a new machine, or in a container with no volume for that file, or a power cut just before the restore. Take brokers A, B and C, with C cut off from time *t*.
 
 1. A and B crash at *t*. A never returns. B restarts, and C is heard again.
 2. B's machine is snapshotted at *t*. A and B acknowledge a record, whose clients then go away. A crashes, B is restored, and C is heard again. A returns later than any given time.
@@ -37,9 +48,7 @@ Acknowledging only once a third broker has the watermark would stop three broker
 What could be done is done: a start waits for every peer that seems alive, [no position](98-late-rollback-reuses-positions.md) or [segment's number](180-witness-of-a-rollback-crashes.md) is used twice, and the records are kept and listed as an orphaned tail once the witness returns.
 The replicas of a Raft group then [settle on one history](217-diverged-replicas.md). So does [the map](230-map-taken-back.md), and [deletions are undone](229-retention-taken-back.md). Groups whose [moves of replicas](248-move-taken-back.md) were taken back are repaired.
 
-**Test:** `CopiedDirectoryTest`, for files and for a volume, `CopiedDirectoryAmongManyTest`, `DirectoryStampTest` and `RolledBackRaftEntryTest`. For a whole machine, `LateRollbackTest.theLogKeepsThoseRecords` is expected to fail. `RolledBackDiskTest` is its control, with the witness up. For a topic's creation, the first three of `AfterALateRollbackTest`, and `DeletedTopicsTest`.
-
-**Cost:** a directory that was moved by copying, or whose files were given another owner, mode or label, waits at one start for all brokers, even lost ones that are not yet rebuilt, or for an operator. So do the volumes of a whole cluster that is restored in place.
+**What they cost:** a directory that was moved by copying, or whose files were given another owner, mode or label, waits at one start for all brokers, even lost ones that are not yet rebuilt, or for an operator. So do the volumes of a whole cluster that is restored in place.
 A Raft commit takes as long as the slowest voter, and not the median. With a voter away it takes one more round trip and fsync, and the first waits up to 40 ms more. On the simulator a busy vnode's commit now takes 5.1 ms, where it took under 5. It was not measured on real disks.
 An audit asks twice about a deleted topic's copies.
 Format: two more files, and one outside the data directory; up to 5 KB in a vnode's snapshot, and a field in a tail. Protocol: two Raft messages, and a topic's name and version in `FindNeededCopies`.

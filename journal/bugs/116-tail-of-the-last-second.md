@@ -1,5 +1,7 @@
 # 116. A tail is dropped unreported if its holder crashed within a second of the rolled-back writes
 
+*The fix is superseded by [the restart rule](../restart-rule-for-segments.md), under which that restore loses no record. The barrier is gone.*
+
 **Showed:** a follower acknowledged a record, the writer crashed at once, and the follower was restored from a backup that lacked only that record. No tail was listed.
 
 **Found by:** a developer or a reviewer of the fixes; which was not recorded.

@@ -10,9 +10,9 @@ If the deletion of the whole topic was taken back, it did so with all of them.
 **Fix:** a broker that is asked to take, complete or read a copy that it has deleted asks the vnodes whether they still count on it (`DeletionCheck`). In one history that is never so.
 If one does, it has the broker complete all its copies of that topic, and the broker makes its deleted copies empty ones (`Undeletions`). They have new version numbers, so no old row or record comes back, and those that have been opened stay fenced.
 
-**Open:** until such a request comes, the status counts a copy that the witness had completed and then deleted. The rebuilding of the restored disk brings one, unless that disk had no copy of the topic. The segment then has two copies, and is not listed as under-replicated.
-No fix was built: the witness keeps no list of what it has deleted, so the vnodes would have to check all their copies on it.
+That left a part open: until such a request came, the status counted a copy that the witness had completed and then deleted.
+Under [the restart rule](../restart-rule-for-segments.md) a restore takes no deletion back. Giving up a disk or recovering a vnode still can, so the vnode then asks every holder about each of its sealed copies (`SealedCopyAdmission`).
 
-**Test:** `AfterALateRollbackTest`, for retention and for a topic's deletion, and `CatalogFileTest.undeletedCopiesAreEmptyAndCanBeFilledAgain`. `DeletionTakenBackTest` is expected to fail.
+**Test:** `AfterALateRollbackTest`, for retention and for a topic's deletion, and `CatalogFileTest.undeletedCopiesAreEmptyAndCanBeFilledAgain`. `DeletionTakenBackTest`, with and without `give-up`.
 
 **Cost:** a late request for a deleted copy makes a broker ask every vnode, at most once in 5 s. Format: one more kind of change in the journal, and a new version of the checkpoint, so older directories are refused. Protocol: one request.
