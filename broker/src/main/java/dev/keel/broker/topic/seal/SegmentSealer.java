@@ -156,6 +156,7 @@ public final class SegmentSealer {
   public Set<DiskId> awaitedDisks() {
     return awaited.values().stream()
         .flatMap(List::stream)
+        .filter(disk -> !context.isUsable(disk))
         .collect(toCollection(LinkedHashSet::new));
   }
 
