@@ -2,6 +2,7 @@ package dev.keel.broker.segment;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import dev.keel.broker.identity.LastAudit;
 import dev.keel.common.Done;
@@ -295,11 +296,10 @@ public final class CopyAuditor {
     private void hear(Needed answer) {
       correction.hear(answer);
       answer.segments().forEach(auditing::remove);
-      for (SegmentId copy : answer.neverOpened()) {
-        if (toDescribe.add(copy)) {
-          asked.add(new Asked(copy, result -> passIncomplete |= result instanceof Result.Failed));
-        }
-      }
+      askAgainWithDescriptors(
+          answer.neverOpened().stream()
+              .filter(copy -> !toDescribe.contains(copy))
+              .collect(toSet()));
       answer.owned().keySet().forEach(unclaimed::remove);
       if (unclaimed.isEmpty()) {
         end(Set.of());
@@ -332,9 +332,14 @@ public final class CopyAuditor {
                   || !unclaimed.contains(copy.topic())
                   || unknown.contains(copy.topic()));
       auditing.keySet().removeAll(undescribed);
-      toDescribe.addAll(undescribed);
-      batch.stream().filter(each -> undescribed.contains(each.segment())).forEach(asked::add);
-      batch.removeIf(each -> undescribed.contains(each.segment()));
+      askAgainWithDescriptors(undescribed);
+    }
+
+    /** Their audit ends only with the second answer, by when any tail among them is listed. */
+    private void askAgainWithDescriptors(Set<SegmentId> again) {
+      toDescribe.addAll(again);
+      batch.stream().filter(each -> again.contains(each.segment())).forEach(asked::add);
+      batch.removeIf(each -> again.contains(each.segment()));
     }
   }
 

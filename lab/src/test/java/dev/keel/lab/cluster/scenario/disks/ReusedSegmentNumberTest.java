@@ -31,6 +31,16 @@ class ReusedSegmentNumberTest {
     rollBackAndReturn(this::roll);
   }
 
+  /**
+   * The disk that was given up must not be released while the entry that lists its tail is under
+   * way.
+   */
+  @Test
+  void andThoughTheVnodeIsSlowToListThatSegment() {
+    cluster.brokers().forEach(each -> each.machine().drive().setSteadyFlush(Duration.ofMillis(20)));
+    rollBackAndReturn(this::roll);
+  }
+
   private void rollBackAndReturn(Runnable afterTheBackup) {
     cluster.createTopic(TOPIC);
     cluster.publish(TOPIC, "a1");
