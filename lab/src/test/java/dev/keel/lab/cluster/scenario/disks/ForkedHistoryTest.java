@@ -74,7 +74,9 @@ class ForkedHistoryTest {
       case KILLED -> witness.start();
       case CUT_OFF -> cluster.world().heal();
     }
-    cluster.runUntil(() -> restored.timesQuarantined() == 1);
+    // The disk is quarantined if the witness had saved its watermark, and otherwise caught up.
+    cluster.runFor(WHILE);
+    cluster.awaitStatus(status -> status.underReplicated() == 0);
 
     for (SimBroker each : cluster.brokers()) {
       publishAndRoll();
