@@ -74,8 +74,9 @@ The last was at first caught by nothing, and got its script. With 8,000 seeds, a
   Having it stay silent until the leader's next snapshot was tried too. It failed 2 of 8,702 seeds: the silent learner was promoted, and the group never committed again.
 - **The first fix missed a leader whose log is longer, but of an earlier term.** 45,844 seeds did not reach that. It was found by reading, and has a script.
 
-Three failures were the fuzzer's own.
+Four failures were the fuzzer's own.
 
 - It gave an applied entry to the history of its replica's term. But a leader whose term has jumped also passes on commits from before the jump. Now leaders alone make histories, and a follower's state must be one that a leader has committed.
 - It demanded progress without a zone while a replica was about to begin a tenure: an uncommitted entry named a later one, from before its restore.
 - It demanded progress after an accepted loss that included a voter's removal. That voter has deleted its log, so the survivors' configuration has no majority left, and needs a recovery.
+- It promoted a learner whose removal an accepted loss had taken back, and which had deleted its log (1 of 101,025 seeds). Keel promotes only a learner that has caught up.

@@ -106,9 +106,11 @@ final class Mover {
     return group.add(new ReplicaIncarnation(former.id.disk(), number), former.tenure(), empty);
   }
 
+  /** An accepted loss may bring back a removed learner. Its move has ended, so it never joins. */
   private void enterJoint(RaftNode leader, RaftConfiguration now) {
     for (int tried = 0; tried < TRIES; tried++) {
-      List<ReplicaIncarnation> joining = upToTwo(now.learners());
+      List<ReplicaIncarnation> joining =
+          upToTwo(now.learners().stream().filter(id -> !isRemoved(id)).toList());
       List<ReplicaIncarnation> leaving = upToTwo(now.voters());
       List<ReplicaIncarnation> voters = new ArrayList<>(now.voters());
       voters.addAll(joining);
