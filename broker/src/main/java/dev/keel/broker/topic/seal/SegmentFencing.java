@@ -197,8 +197,12 @@ final class SegmentFencing {
             .filter(
                 disk -> !replies.containsKey(disk) || replies.get(disk).copy().end() > end.end());
     boolean inDoubt = quorumOf(decisive) == FenceQuorum.ALL_THAT_IS_LEFT;
+    // Any tail on a given-up disk is listed. That of a damaged copy is audited, like a failed
+    // writer's.
     List<BootHistory> witnesses =
-        inDoubt ? List.of() : decisive.stream().map(Fence.Fenced::witness).toList();
+        inDoubt && failures.contains(GIVEN_UP)
+            ? List.of()
+            : decisive.stream().map(Fence.Fenced::witness).toList();
     done.ok(SegmentEnd.of(segment, end, mayBeLonger, witnesses).foundFrom(decisive, inDoubt));
   }
 

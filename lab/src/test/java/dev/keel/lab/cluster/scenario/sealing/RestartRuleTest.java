@@ -271,6 +271,9 @@ class RestartRuleTest {
 
     cluster.publish(topic, "a2");
     assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a1", "a2");
+    cluster.runFor(WHILE);
+    assertThat(cluster.awaitStatus(status -> status.underReplicated() == 0).orphanedTails())
+        .isEmpty();
   }
 
   @Test
