@@ -18,9 +18,18 @@ import org.junit.jupiter.api.Test;
  * A broker that was down for a split votes in the child at once, whatever becomes of the parent.
  */
 class MissedSplitTest {
+  /** The planner decides whether the case arises, so it is tested in each cluster where it does. */
   @Test
   void aChildWithTwoReplicasUpServesThoughItsParentHasOnlyOne() {
-    var cluster = new SimCluster(new World(1), 5, 1, StorageSettings.TINY);
+    assertThat(IntStream.rangeClosed(1, 8).filter(MissedSplitTest::checkChildWithoutItsParent))
+        .isNotEmpty();
+  }
+
+  /**
+   * False if no child shares the absent broker with the parent, and has a replica apart from it.
+   */
+  private static boolean checkChildWithoutItsParent(int seed) {
+    var cluster = new SimCluster(new World(seed), 5, 1, StorageSettings.TINY);
     cluster.awaitStatus(status -> status.underReplicated() == 0);
     List<SimBroker> first = brokersOf(cluster, ringOf(cluster).vnodes().getFirst());
     SimBroker absent = first.getLast();
@@ -37,10 +46,12 @@ class MissedSplitTest {
     Vnode child =
         ring.vnodes().stream()
             .filter(vnode -> !ofParent.containsAll(brokersOf(cluster, vnode)))
+            .filter(vnode -> brokersOf(cluster, vnode).contains(absent))
             .findFirst()
-            .orElseThrow();
-    assertThat(ofParent).contains(absent);
-    assertThat(brokersOf(cluster, child)).contains(absent);
+            .orElse(null);
+    if (child == null || !ofParent.contains(absent)) {
+      return false;
+    }
     String topic = nameIn(ring, child);
     cluster.createTopic(topic);
 
@@ -50,6 +61,7 @@ class MissedSplitTest {
     absent.start();
 
     assertThat(cluster.describe(topic).ranges()).hasSize(1);
+    return true;
   }
 
   @Test
