@@ -278,7 +278,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [275](bugs/275-republish-of-a-taken-back-segment.md) | `orphans republish` refuses a tail whose segment began after a restart that was taken back | fixed |
 | [276](bugs/276-kafkajs-falls-behind-its-notes.md) | After one paused broker an idempotent KafkaJS producer never sent again | fixed |
 | [277](bugs/277-recovery-prefers-a-taken-back-namesake.md) | A vnode's recovery replaces a live topic with a namesake that a late rollback had taken back | fixed |
-| [278](bugs/278-two-slow-disks-of-a-vnode.md) | A vnode with two very slow disks takes minutes to move its segments off them | **open** |
+| [278](bugs/278-two-slow-disks-of-a-vnode.md) | A vnode with two very slow disks takes minutes to move its segments off them | fixed |
 | [279](bugs/279-sarama-hangs-at-a-failed-batch.md) | After a long outage an idempotent Sarama producer could still hang | fixed |
 | [280](bugs/280-gateways-stall-at-one-cut-link.md) | With one link cut, the gateways at its two ends stalled some topics for as long as the cut lasted | fixed |
 | [281](bugs/281-removed-broker-still-rejoins.md) | A removed broker still joined again, if the missed broker had found its disk sound | fixed |

@@ -15,7 +15,7 @@ A leader also stepped down when its disk was 0.5 s behind one follower's, though
 - A leader steps down only if a majority of the others have flushed, in under a quarter of its time, or if it lags by 8 s (`FlushBarrier`).
 
 On real brokers, two disks at 1.5 s then caused no election. With one at 0.7 s and another broker killed, every vnode had a leader within 12 s, and kept it.
-A failover still takes some forty fsyncs, and a leader that lags by 8 s counts as stuck, so with fsyncs of over a second a call can pass its deadline. That is [278](278-two-slow-disks-of-a-vnode.md). That is [bug 278](278-two-slow-disks-of-a-vnode.md).
+A failover still takes some forty fsyncs, and a leader that lags by 8 s counts as stuck, so with fsyncs of over a second a call can pass its deadline. That is [bug 278](278-two-slow-disks-of-a-vnode.md).
 
 **Test:** `SlowDisksEverywhereTest`.
 

@@ -146,6 +146,11 @@ final class ControlPlane implements RpcHandler {
               }
 
               @Override
+              public boolean isOnlyDegraded(DiskId disk) {
+                return view().isOnlyDegraded(disk);
+              }
+
+              @Override
               public boolean isSlow(DiskId disk) {
                 return view().isSlow(disk);
               }

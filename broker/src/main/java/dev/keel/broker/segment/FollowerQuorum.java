@@ -64,6 +64,11 @@ final class FollowerQuorum {
     return followers.stream().anyMatch(follower -> follower.isOn(disk));
   }
 
+  /** Whether a follower has been dropped, and the vnode has yet to name its replacement. */
+  boolean awaitsReplacement() {
+    return followers.size() < size;
+  }
+
   /**
    * Whether the other followers make a majority with the writer, have flushed up to {@code
    * position}, and can accept more.

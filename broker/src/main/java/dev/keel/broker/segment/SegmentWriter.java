@@ -171,9 +171,10 @@ final class SegmentWriter implements SegmentTail {
   /**
    * Drops a follower, if the other replicas hold every committed record. Until the vnode has
    * recorded the replacement, a record then needs replicas that are a majority of both placements.
+   * Meanwhile no other is dropped, and the leader asks again: a refusal would cost it a roll.
    */
   void dropFollower(DiskId disk, Callback<Done> done) {
-    if (!quorum.includes(disk)) {
+    if (!quorum.includes(disk) || quorum.awaitsReplacement()) {
       done.ok(Done.DONE);
     } else if (stopping
         || bytes > MAX_BYTES_TO_REPLACE_FOLLOWER

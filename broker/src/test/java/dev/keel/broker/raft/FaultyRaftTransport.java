@@ -58,6 +58,11 @@ final class FaultyRaftTransport implements DiskFacts {
   }
 
   @Override
+  public boolean isOnlyDegraded(DiskId disk) {
+    return false;
+  }
+
+  @Override
   public boolean isSlow(DiskId disk) {
     return slow.contains(disk);
   }

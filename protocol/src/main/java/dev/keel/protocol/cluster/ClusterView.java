@@ -84,12 +84,18 @@ public record ClusterView(
 
   /** Whether a broker should be given work: it is up, and not stopping, degraded or draining. */
   public boolean isFit(DiskId disk) {
+    return isStaying(disk) && !isOnlyDegraded(disk);
+  }
+
+  /** Whether a broker would be fit, were it not degraded. */
+  public boolean isOnlyDegraded(DiskId disk) {
     BrokerLiveness seen = liveness.get(disk);
-    return seen != null
-        && seen.up()
-        && !seen.condition().stopping()
-        && !seen.condition().degraded()
-        && !map.isDraining(disk);
+    return seen != null && seen.condition().degraded() && isStaying(disk);
+  }
+
+  private boolean isStaying(DiskId disk) {
+    BrokerLiveness seen = liveness.get(disk);
+    return seen != null && seen.up() && !seen.condition().stopping() && !map.isDraining(disk);
   }
 
   /** Whether a disk is down, and lost or off the roster. */

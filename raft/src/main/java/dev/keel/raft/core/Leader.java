@@ -144,7 +144,18 @@ final class Leader {
     return (now.silenceMillis() >= firstQuorumCheckMillis
             && !isQuorum(true, progress -> !progress.isSilent()))
         || (now.millis() >= yieldAtMillis
-            && replica.diskLagMillis() >= RaftTimings.LEADER_TIMEOUT_MILLIS);
+            && replica.diskLagMillis() >= RaftTimings.LEADER_TIMEOUT_MILLIS)
+        || (replica.diskLagMillis() >= LONGEST_DISK_LAG_MILLIS && silentVotersMayDoBetter());
+  }
+
+  /** Whether the others have a quorum without this disk, but only with some that it cannot hear. */
+  private boolean silentVotersMayDoBetter() {
+    return !isQuorum(false, this::isAhead)
+        && isQuorum(false, progress -> isAhead(progress) || progress.isSilent());
+  }
+
+  private boolean isAhead(Progress progress) {
+    return progress.matchIndex() > replica.writes.flushedIndex();
   }
 
   void reachable(ReplicaIncarnation peer) {
@@ -229,16 +240,13 @@ final class Leader {
    * An election gains nothing if the next leader would need this disk, or one nearly as slow.
    */
   private void compareDisks(long matchIndex) {
-    long flushedIndex = replica.writes.flushedIndex();
-    if (matchIndex > flushedIndex) {
+    if (matchIndex > replica.writes.flushedIndex() && isQuorum(false, this::isAhead)) {
       long nowMillis = replica.now().millis();
       long allowedMillis =
-          isQuorum(false, progress -> progress.matchIndex() > flushedIndex)
-              ? Math.clamp(
-                  3 * replica.writes.ageMillis(matchIndex, nowMillis),
-                  RaftTimings.LEADER_TIMEOUT_MILLIS,
-                  LONGEST_DISK_LAG_MILLIS)
-              : LONGEST_DISK_LAG_MILLIS;
+          Math.clamp(
+              3 * replica.writes.ageMillis(matchIndex, nowMillis),
+              RaftTimings.LEADER_TIMEOUT_MILLIS,
+              LONGEST_DISK_LAG_MILLIS);
       yieldAtMillis = Math.min(yieldAtMillis, nowMillis + allowedMillis);
     }
   }

@@ -7,6 +7,9 @@ public interface DiskFacts {
   /** Whether the disk's broker should lead. */
   boolean isFit(DiskId disk);
 
+  /** Whether it is unfit for no other reason than that it is degraded. */
+  boolean isOnlyDegraded(DiskId disk);
+
   /** Whether it is slow just now, though fit. */
   boolean isSlow(DiskId disk);
 

@@ -1,5 +1,6 @@
 package dev.keel.broker.raft.leader;
 
+import dev.keel.broker.raft.api.DiskFacts;
 import dev.keel.broker.raft.context.PauseExcludingClock;
 import dev.keel.broker.raft.context.RaftContext;
 import dev.keel.broker.raft.context.ReplicaSetView;
@@ -9,7 +10,6 @@ import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.raft.core.RaftNode;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +18,10 @@ import org.jspecify.annotations.Nullable;
  * the target is told to start an election (TimeoutNow). If either step takes too long, the
  * proposals go ahead under the present leader.
  *
- * <p>A leader that is unfit, or is about to be removed, transfers at once. Any other transfers only
- * to the preferred leader, the first of the replica set, once that has stayed caught up for a
- * while. So a flapping replica causes few elections, and its loss moves each group once.
+ * <p>A leader that is unfit, or is about to be removed, transfers at once, unless it is only
+ * degraded and the others have no prompt quorum. Any other transfers only to the preferred leader,
+ * the first of the replica set, once that has stayed caught up for a while. So a flapping replica
+ * causes few elections, and its loss moves each group once.
  */
 final class LeadershipTransfer {
   private static final int STEADY_TICKS = 12;
@@ -36,7 +37,7 @@ final class LeadershipTransfer {
   private final RaftNode node;
   private final ReplicaSetView replicaSetView;
   private final PauseExcludingClock clock;
-  private final Predicate<DiskId> isSlow;
+  private final DiskFacts disks;
   private final FollowerProgressTracker followers;
   private @Nullable ReplicaIncarnation preferred;
   private int steadyTicks;
@@ -57,7 +58,7 @@ final class LeadershipTransfer {
     this.node = node;
     this.replicaSetView = replicaSetView;
     this.clock = context.clock();
-    this.isSlow = context.disks()::isSlow;
+    this.disks = context.disks();
     this.followers = followers;
   }
 
@@ -78,7 +79,7 @@ final class LeadershipTransfer {
   }
 
   private int ticksBefore(ReplicaIncarnation next) {
-    return isSlow.test(next.disk()) || isSlow.test(replicaSetView.self().disk())
+    return disks.isSlow(next.disk()) || disks.isSlow(replicaSetView.self().disk())
         ? STEADY_TICKS_WHEN_SLOW
         : STEADY_TICKS;
   }
@@ -98,7 +99,7 @@ final class LeadershipTransfer {
     if (hasToldTarget && !node.isTransferring()) {
       abort();
     }
-    if (!holdsProposals() && (leaving || !replicaSetView.isFit(replicaSetView.self()))) {
+    if (!holdsProposals() && (leaving || shouldGiveWay())) {
       beginUrgently(leaving, leavers);
     }
     if (target == null) {
@@ -116,6 +117,19 @@ final class LeadershipTransfer {
 
   boolean holdsProposals() {
     return target != null || hasToldTarget;
+  }
+
+  /**
+   * An election takes two commits' time. If the successor would need a slow replica for its quorum,
+   * that only delays the commits which move segments off the slow brokers.
+   */
+  private boolean shouldGiveWay() {
+    DiskId self = replicaSetView.self().disk();
+    if (!disks.isOnlyDegraded(self)) {
+      return !disks.isFit(self);
+    }
+    long prompt = node.otherVoters().stream().filter(voter -> !disks.isSlow(voter.disk())).count();
+    return 2 * prompt > node.otherVoters().size() + 1;
   }
 
   /** A target that has just failed to take over is tried last. */

@@ -46,14 +46,14 @@ public final class FollowerSelector {
   }
 
   /**
-   * A follower for which there is a better replacement. One that is stopping or down will most
+   * The followers for which there is a better replacement. One that is stopping or down will most
    * likely be back, and is then caught up. So its segments wait, as its vnodes do, until it is
    * lost.
    */
-  public Optional<DiskId> followerToReplace(Placement placement) {
+  public List<DiskId> followersToReplace(Placement placement) {
     return placement.followers().reversed().stream()
         .filter(follower -> shouldReplace(placement, follower))
-        .findFirst();
+        .toList();
   }
 
   /** The best replacement for a follower, unless only one of the {@code excluded} is that good. */

@@ -1,5 +1,7 @@
 package dev.keel.broker.topic.repair;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.broker.monitoring.SealReason;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.placement.SegmentPlacer;
@@ -10,14 +12,19 @@ import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.Mark;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.Placement;
+import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.wire.DataRequest.DropFollower;
 import dev.keel.protocol.wire.TopicRequest.ReplaceFollower;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Replaces an unfit follower of an active segment under the same writer, like BookKeeper's ensemble
@@ -42,10 +49,19 @@ public final class FollowerReplacement {
    */
   private static final Duration DELAY_AFTER_ROLL = Duration.ofMillis(100);
 
+  /** One of the {@code unfit} followers is to go: the first that the writer can do without. */
+  record Drop(SegmentId segment, List<DiskId> unfit) {}
+
   private final TopicContext context;
   private final SegmentPlacer placer;
   private final SegmentSealer sealer;
-  private Deque<DropFollower> pendingDrops = new ArrayDeque<>();
+
+  /**
+   * A commit on slow disks outlasts the request. Its repeats wait for that commit, not for another.
+   */
+  private final Map<ReplaceFollower, List<Callback<Done>>> replacing = new HashMap<>();
+
+  private Deque<Drop> pendingDrops = new ArrayDeque<>();
   private boolean dropInFlight;
 
   public FollowerReplacement(TopicContext context, SegmentPlacer placer, SegmentSealer sealer) {
@@ -55,7 +71,7 @@ public final class FollowerReplacement {
   }
 
   /** Replaces the queue of followers to drop. The requests are sent one at a time. */
-  void setPendingDrops(List<DropFollower> drops) {
+  void setPendingDrops(List<Drop> drops) {
     pendingDrops = new ArrayDeque<>(drops);
     if (!dropInFlight) {
       dropNext();
@@ -71,47 +87,61 @@ public final class FollowerReplacement {
     } else if (range.formerFollowers().contains(request.dropped())) {
       done.ok(range.placement());
     } else {
-      Callback<Done> changed = done.delegateFailure(applied -> chooseReplacement(request, done));
-      placer
-          .replacementFollowerFor(range, request.dropped())
-          .ifPresentOrElse(
-              replacement ->
-                  context
-                      .leadership()
-                      .propose(
-                          new TopicCommand.ReplaceFollower(
-                              range.id(),
-                              request.dropped(),
-                              replacement,
-                              context.tenureOf(replacement)),
-                          changed),
-              () -> sealer.roll(topic, range, SealReason.FOLLOWER_FAILED, changed));
+      List<Callback<Done>> waiting =
+          replacing.computeIfAbsent(request, unused -> new ArrayList<>());
+      waiting.add(done.delegateFailure(applied -> chooseReplacement(request, done)));
+      if (waiting.size() == 1) {
+        replace(
+            topic,
+            range,
+            request.dropped(),
+            result ->
+                requireNonNull(replacing.remove(request)).forEach(each -> each.complete(result)));
+      }
     }
+  }
+
+  private void replace(Topic topic, ActiveRange range, DiskId dropped, Callback<Done> changed) {
+    placer
+        .replacementFollowerFor(range, dropped)
+        .ifPresentOrElse(
+            replacement ->
+                context
+                    .leadership()
+                    .propose(
+                        new TopicCommand.ReplaceFollower(
+                            range.id(), dropped, replacement, context.tenureOf(replacement)),
+                        changed),
+            () -> sealer.roll(topic, range, SealReason.FOLLOWER_FAILED, changed));
   }
 
   private void dropNext() {
     dropInFlight = false;
     while (!dropInFlight && !pendingDrops.isEmpty()) {
-      DropFollower next = pendingDrops.remove();
+      Drop next = pendingDrops.remove();
       Topic topic = context.topics().find(next.segment().topic());
       if (topic != null) {
-        topic.rangeOf(next.segment()).ifPresent(range -> drop(topic, range, next));
+        topic.rangeOf(next.segment()).ifPresent(range -> drop(topic, range, next.unfit()));
       }
     }
   }
 
-  private void drop(Topic topic, ActiveRange range, DropFollower request) {
+  private void drop(Topic topic, ActiveRange range, List<DiskId> unfit) {
     dropInFlight = true;
     context
         .replicas()
         .call(
             range.writer(),
-            request,
+            new DropFollower(range.id(), unfit.getFirst()),
             Callback.of(
                 dropped -> context.loop().execute(this::dropNext),
                 failure -> {
-                  sealer.roll(topic, range, SealReason.FOLLOWER_FAILED, Callback.ignore());
-                  context.loop().schedule(DELAY_AFTER_ROLL, this::dropNext);
+                  if (failure.code() == ErrorCode.CONFLICT && unfit.size() > 1) {
+                    drop(topic, range, unfit.subList(1, unfit.size()));
+                  } else {
+                    sealer.roll(topic, range, SealReason.FOLLOWER_FAILED, Callback.ignore());
+                    context.loop().schedule(DELAY_AFTER_ROLL, this::dropNext);
+                  }
                 }));
   }
 }

@@ -13,14 +13,12 @@ import dev.keel.common.Done;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.Placement;
-import dev.keel.protocol.wire.DataRequest.DropFollower;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,10 +85,10 @@ public final class WriterBalancer {
   private void scan(ClusterFitness clusterFitness) {
     BrokerFitness bestWriter = clusterFitness.top();
     FollowerSelector followers = new FollowerSelector(clusterFitness);
-    Map<Placement, Optional<DiskId>> toReplace = new HashMap<>();
+    Map<Placement, List<DiskId>> toReplace = new HashMap<>();
 
     List<Move> background = new ArrayList<>();
-    List<DropFollower> drops = new ArrayList<>();
+    List<FollowerReplacement.Drop> drops = new ArrayList<>();
     urgent.clear();
     for (Move move : movableSegments().toList()) {
       BrokerFitness writer = clusterFitness.ofWriter(move.placement());
@@ -99,9 +97,11 @@ public final class WriterBalancer {
       } else if (move.topic().mayHaveLostSuccessorsOf(move.range())) {
         urgent.add(move);
       } else {
-        toReplace
-            .computeIfAbsent(move.placement(), followers::followerToReplace)
-            .ifPresent(unfit -> drops.add(new DropFollower(move.range().id(), unfit)));
+        List<DiskId> unfit =
+            toReplace.computeIfAbsent(move.placement(), followers::followersToReplace);
+        if (!unfit.isEmpty()) {
+          drops.add(new FollowerReplacement.Drop(move.range().id(), unfit));
+        }
       }
     }
 

@@ -8,7 +8,6 @@ import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.Ring;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,7 +51,6 @@ class SlowWriterTest {
   /** Their writer is held up too, but a third slow broker would make slowness seem widespread. */
   @ParameterizedTest(name = "both hold the topic's vnode: {0}")
   @ValueSource(booleans = {false, true})
-  @ExpectedToFail(bug = 278, with = "the topic after 30 s", cases = 2)
   void twoSlowDisksOfSevenAreDegradedThoughTheyFollowOneWriter(boolean bothHoldTheVnode) {
     SimCluster seven = new SimCluster(1, 7, StorageSettings.SMALL);
     String topic = createTopicWhoseFollowers(bothHoldTheVnode, seven);
@@ -73,6 +71,29 @@ class SlowWriterTest {
     assertThat(described).as("the topic after 30 s").isCompleted();
     assertThat(described.join().ranges().getFirst().placement().replicas())
         .as("the topic after 30 s")
+        .doesNotContainAnyElementsOf(followers);
+  }
+
+  @Test
+  void aSlowLeaderMovesTheSegmentItselfIfItsSuccessorWouldNeedASlowDiskToo() {
+    SimCluster seven = new SimCluster(2, 7, StorageSettings.SMALL);
+    String topic = createTopicWhoseFollowers(true, seven);
+    var followers = seven.describe(topic).ranges().getFirst().placement().followers();
+    SimBroker leader = seven.leaderFor(topic);
+    assertThat(followers).map(seven::withDisk).contains(leader);
+    Producer feed = seven.client().producer();
+    seven.publish(topic, "a1");
+    Duration flush = Duration.ofMillis(1500);
+    followers.forEach(disk -> seven.withDisk(disk).machine().drive().setUsualFlush(flush, flush));
+
+    for (int i = 0; i < 600; i++) {
+      sends.add(feed.send(topic, "a", "a2"));
+      seven.runFor(Duration.ofMillis(50));
+    }
+
+    assertThat(sends).allMatch(send -> send.isDone() && !send.isCompletedExceptionally());
+    assertThat(seven.leaderFor(topic)).isEqualTo(leader);
+    assertThat(seven.describe(topic).ranges().getFirst().placement().replicas())
         .doesNotContainAnyElementsOf(followers);
   }
 
