@@ -97,6 +97,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## Client, HTTP and command line
 
+- [Typed and saved input](typed-and-saved-input.md): what has one meaning is read, and the rest is refused with its cause and origin.
 - [TLS](tls.md): mutual TLS between brokers, handshakes on loops of their own, and their cost.
 - [Access tokens](access-tokens.md): a list that only grows, spread in gossip's replies, and signed segment locations.
 - [Hostile clients](hostile-clients.md): the address with the most connections gives one up, and what fuzzing and floods found.

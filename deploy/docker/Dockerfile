@@ -10,7 +10,7 @@ COPY lib /opt/keel/lib
 ENV PATH=/opt/keel/bin:$PATH \
     KEEL_DATA=/var/lib/keel \
     KEEL_LISTEN=0.0.0.0:7400 \
-    KEEL_GRPC=0.0.0.0:7500 \
+    KEEL_GRPC_LISTEN=0.0.0.0:7500 \
     KEEL_SERVER=127.0.0.1:7400
 USER 7400
 VOLUME /var/lib/keel

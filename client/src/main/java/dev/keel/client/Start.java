@@ -7,7 +7,6 @@ import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.protocol.cursor.DecodedCursor;
 import java.time.Instant;
-import java.time.format.DateTimeParseException;
 
 /** Where a reader, or a group that is new to a topic, begins. */
 public sealed interface Start {
@@ -39,24 +38,34 @@ public sealed interface Start {
   }
 
   /**
-   * Parses {@code earliest}, {@code latest}, a time such as {@code 2027-01-04T15:00:00Z}, or a
-   * cursor's text. A damaged cursor throws a {@link KeelException} with {@code INVALID_CURSOR}.
+   * Parses {@code earliest}, {@code latest}, a time with its zone such as {@code
+   * 2027-01-04T15:00:00Z}, a record's timestamp in milliseconds, or a cursor's text. A damaged
+   * cursor throws a {@link KeelException} with {@code INVALID_CURSOR}.
    */
   static Start parse(String text) {
-    if (text.equals("earliest")) {
+    String typed = text.replace("\uFEFF", "").strip();
+    if (typed.equalsIgnoreCase("earliest")) {
       return EARLIEST;
     }
-    if (text.equals("latest")) {
+    if (typed.equalsIgnoreCase("latest")) {
       return LATEST;
     }
-    if (!text.matches("\\d{4}-\\d\\d-.*")) {
-      return from(DecodedCursor.parse(text));
+    // A cursor begins with a letter, and has no colon.
+    if (typed.matches("\\d.*") || typed.contains(":")) {
+      return new At(
+          TimeSpellings.parse(typed)
+              .orElseThrow(
+                  () ->
+                      KeelException.refused(
+                          ErrorCode.BAD_REQUEST,
+                          "Write a time with a real date, its hour and its zone, like 2027-01-04T15:00:00Z, or in milliseconds (not seconds) since 1970, like 1799074800000.")));
     }
     try {
-      return at(Instant.parse(text));
-    } catch (DateTimeParseException e) {
+      return from(DecodedCursor.parse(typed));
+    } catch (KeelException e) {
       throw KeelException.refused(
-          ErrorCode.BAD_REQUEST, "Write a time like 2027-01-04T15:00:00Z, with its zone.");
+          e.code(),
+          "The start is a damaged cursor, or no cursor: give earliest, latest, a time like 2027-01-04T15:00:00Z, or a cursor exactly as Keel gave it.");
     }
   }
 }

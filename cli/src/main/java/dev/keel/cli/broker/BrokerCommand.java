@@ -81,7 +81,7 @@ public final class BrokerCommand implements Runnable {
       names = "--seeds",
       paramLabel = "ADDRS",
       required = true,
-      split = "\\s*,\\s*",
+      split = ArgumentConverters.LIST_SEPARATOR,
       hideParamSyntax = true,
       description = "Any brokers of the cluster, as HOST:PORT[,...]. This one may be among them.")
   List<Address> seeds;

@@ -3,11 +3,13 @@ package dev.keel.cli.broker;
 import dev.keel.cli.terminal.ArgumentConverters;
 import dev.keel.kafka.KafkaListenerSettings;
 import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.topic.TopicName;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -31,7 +33,7 @@ final class KafkaFlags {
   @Option(
       names = "--kafka-seeds",
       paramLabel = "ADDRS",
-      split = "\\s*,\\s*",
+      split = ArgumentConverters.LIST_SEPARATOR,
       hideParamSyntax = true,
       description =
           "Kafka listeners that they ask when their own fails, as HOST:PORT[,...]. Default: any three.")
@@ -47,7 +49,7 @@ final class KafkaFlags {
       hideParamSyntax = true,
       description =
           "Topics that show more than one partition. If listeners differ, all show the median.")
-  Map<String, Integer> partitions = new HashMap<>();
+  Map<TopicName, Integer> partitions = new HashMap<>();
 
   /** Empty without {@code --kafka}. Throws if the listener's port is in use. */
   Optional<KafkaListenerSettings> settings(BrokerAddresses broker) {
@@ -62,7 +64,10 @@ final class KafkaFlags {
             + " partitions.");
     PortCheck.requireFree(listen, "choose another with --kafka");
     Address advertised = advertise != null ? advertise : broker.advertisedFor(listen);
-    return Optional.of(
-        new KafkaListenerSettings(listen, advertised, List.copyOf(seeds), Map.copyOf(partitions)));
+    Map<String, Integer> byName =
+        partitions.entrySet().stream()
+            .collect(
+                Collectors.toUnmodifiableMap(each -> each.getKey().value(), Map.Entry::getValue));
+    return Optional.of(new KafkaListenerSettings(listen, advertised, List.copyOf(seeds), byName));
   }
 }

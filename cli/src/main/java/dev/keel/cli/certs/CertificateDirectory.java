@@ -3,8 +3,10 @@ package dev.keel.cli.certs;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import dev.keel.cli.terminal.CommandException;
+import dev.keel.runtime.real.text.SavedText;
 import dev.keel.runtime.real.tls.TlsFiles;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -82,7 +84,7 @@ public record CertificateDirectory(Path path) {
   private static <T> List<T> read(Path file, Class<T> type) throws IOException {
     List<T> found = new ArrayList<>();
     if (Files.exists(file)) {
-      try (var parser = new PEMParser(Files.newBufferedReader(file))) {
+      try (var parser = new PEMParser(new StringReader(SavedText.read(file)))) {
         for (Object next = parser.readObject(); next != null; next = parser.readObject()) {
           if (type.isInstance(next)) {
             found.add(type.cast(next));

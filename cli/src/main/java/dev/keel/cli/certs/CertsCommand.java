@@ -79,7 +79,7 @@ public final class CertsCommand implements Runnable {
   }
 
   private static List<String> hostsOf(String broker) {
-    return List.of(broker.split(",", -1));
+    return List.of(broker.strip().split(ArgumentConverters.LIST_SEPARATOR));
   }
 
   private static boolean isHost(String host) {

@@ -2,6 +2,7 @@ package dev.keel.cli.dev;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.keel.cli.terminal.Setting;
 import dev.keel.cli.terminal.TokenFile;
 import dev.keel.client.ClientOptions;
 import dev.keel.protocol.cluster.Address;
@@ -77,9 +78,8 @@ record DevClusterLayout(Path launcher, Path directory, int firstPort, int broker
 
   /** The brokers inherit this process's environment, which may have them require access tokens. */
   ClientOptions clientOptions() {
-    String file = System.getenv().getOrDefault("KEEL_BOOTSTRAP_TOKEN_FILE", "");
-    return file.isBlank()
-        ? ClientOptions.DEFAULT
-        : ClientOptions.DEFAULT.withAccessToken(TokenFile.read(Path.of(file)).getFirst().reveal());
+    return Setting.ofVariable("KEEL_BOOTSTRAP_TOKEN_FILE", System.getenv())
+        .map(file -> ClientOptions.DEFAULT.withAccessToken(TokenFile.firstIn(file).reveal()))
+        .orElse(ClientOptions.DEFAULT);
   }
 }

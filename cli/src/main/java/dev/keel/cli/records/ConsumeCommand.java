@@ -49,10 +49,9 @@ public final class ConsumeCommand implements Runnable {
   @Option(
       names = "--from",
       paramLabel = "START",
-      defaultValue = "earliest",
       description =
-          "Where a reader or a new group begins: earliest (the default), latest, a time such as 2027-01-04T15:00:00Z, or a cursor.")
-  Start from;
+          "Where a reader or a new group begins: earliest (the default), latest, a time such as 2027-01-04T15:00:00Z, a record's timestamp, or a cursor.")
+  @Nullable Start from;
 
   @Option(names = "--max", paramLabel = "N", description = "Stop after this many records.")
   long max = Long.MAX_VALUE;
@@ -80,17 +79,35 @@ public final class ConsumeCommand implements Runnable {
     ArgumentConverters.require(max > 0, "Give --max a number above 0.");
     try (InternalClient client = server.connect()) {
       var interrupt = SignalHandler.watch();
+      Start start = from == null ? Start.EARLIEST : from;
+      if (from != null && group != null && hasPosition(client, group)) {
+        System.err.printf(
+            "Group %s has read %s before, so it carries on from its cursor: --from counts only for a new group.%n",
+            group, topic);
+      }
       RecordSource source =
           group == null
-              ? new RecordSource.Standalone(client.read(topic.value(), from).join())
+              ? new RecordSource.Standalone(client.read(topic.value(), start).join())
               : new RecordSource.InGroup(
-                  client.join(group.value(), List.of(topic.value()), from).join());
+                  client.join(group.value(), List.of(topic.value()), start).join());
       try {
         copy(source, interrupt);
       } finally {
         source.finish();
       }
     }
+  }
+
+  /** False if there is no such group. Any other failure is left for the join to report. */
+  private boolean hasPosition(InternalClient client, GroupName name) {
+    return client
+        .clusterAdmin()
+        .describeGroup(name.value(), topic::equals)
+        .thenCombine(
+            client.clusterAdmin().describeTopic(topic.value()),
+            (status, current) -> status.committed().positions().containsKey(current.id()))
+        .exceptionally(failed -> false)
+        .join();
   }
 
   private void copy(RecordSource source, CompletableFuture<Done> interrupt) {

@@ -47,7 +47,7 @@ public final class ProduceCommand implements Runnable {
       paramLabel = "FORMAT",
       defaultValue = "text",
       description =
-          "text, or json: lines as 'keel consume --json' prints them, with headers, tombstones and event times. Default: text.")
+          "text, in UTF-8; raw, to pass any bytes unchanged; or json: lines as 'keel consume --json' prints them, with headers, tombstones and event times. Default: text.")
   RecordLineReader.Format format;
 
   @Mixin ServerOption server;

@@ -1,5 +1,7 @@
 package dev.keel.cli.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.keel.cli.terminal.HumanUnit;
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
@@ -7,17 +9,21 @@ import dev.keel.common.KeelException;
 import dev.keel.common.NewRecord;
 import dev.keel.gateway.api.NewRecordJson;
 import dev.keel.protocol.record.RecordPacker;
+import dev.keel.runtime.real.text.SavedText;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.CharacterCodingException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reads lines as records. */
 final class RecordLineReader {
   enum Format {
-    /** {@code KEY<tab>VALUE}. Nothing is decoded, so any bytes pass. */
+    /** {@code KEY<tab>VALUE} in UTF-8, as any editor saves it. Empty lines are passed over. */
     TEXT,
+    /** {@code KEY<tab>VALUE}. Nothing is decoded, so any bytes pass. */
+    RAW,
     /** What {@code keel consume --json} prints. Blank lines are passed over. */
     JSON
   }
@@ -27,6 +33,9 @@ final class RecordLineReader {
 
   /** More than the names of a record's fields, and those of its headers' fields. */
   private static final int JSON_FRAMING_BYTES = 64 << 10;
+
+  /** A byte order mark, a tab and a carriage return. */
+  private static final int TEXT_FRAMING_BYTES = 5;
 
   private final Format format;
   private final InputStream input;
@@ -44,10 +53,7 @@ final class RecordLineReader {
 
   /** The next record, or null at the end. */
   @Nullable NewRecord next() throws IOException {
-    byte[] line = nextLine();
-    while (format == Format.JSON && line != null && Bytes.wrap(line).toUtf8().isBlank()) {
-      line = nextLine();
-    }
+    byte[] line = format == Format.RAW ? nextLine() : nextTextLine();
     if (line == null) {
       return null;
     }
@@ -64,13 +70,44 @@ final class RecordLineReader {
     return lineNumber;
   }
 
+  /** Any line may have a byte order mark, since files may have been joined. */
+  private byte @Nullable [] nextTextLine() throws IOException {
+    for (byte[] line; (line = nextLine()) != null; ) {
+      String saved = decode(line);
+      String text =
+          saved.substring(
+              saved.startsWith(SavedText.BYTE_ORDER_MARK) ? 1 : 0,
+              saved.length() - (saved.endsWith("\r") ? 1 : 0));
+      if (format == Format.TEXT && text.contains("\r")) {
+        throw notText("A line has a carriage return inside it: end lines with LF or CRLF");
+      }
+      if (!(format == Format.JSON ? text.isBlank() : text.isEmpty())) {
+        return text.getBytes(UTF_8);
+      }
+    }
+    return null;
+  }
+
+  private String decode(byte[] line) {
+    try {
+      return SavedText.decode(line);
+    } catch (CharacterCodingException e) {
+      throw notText("The input is binary, or in UTF-16 or another encoding: save it as UTF-8");
+    }
+  }
+
+  private KeelException notText(String advice) {
+    String other = format == Format.TEXT ? ", or pass its bytes unchanged with --input raw" : "";
+    return KeelException.refused(ErrorCode.BAD_REQUEST, advice + other + ".");
+  }
+
   /** A line that is too large is never held whole. */
   private byte @Nullable [] nextLine() throws IOException {
     lineNumber++;
     long maxLineBytes =
         format == Format.JSON
             ? (long) JSON_GROWTH * maxRecordBytes + JSON_FRAMING_BYTES
-            : maxRecordBytes + 1L; // The tab does not count.
+            : (long) maxRecordBytes + TEXT_FRAMING_BYTES;
     ByteArrayOutputStream line = new ByteArrayOutputStream();
     while (line.size() <= maxLineBytes) {
       if (position == limit && !fill()) {

@@ -8,6 +8,7 @@ import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.search.GroupState;
 import dev.keel.protocol.topic.TopicName;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Function;
 import picocli.CommandLine;
@@ -17,6 +18,9 @@ import picocli.CommandLine.TypeConversionException;
  * Reads the values of flags and parameters, so that a bad one is bad usage and reaches no broker.
  */
 public final class ArgumentConverters {
+  /** Commas or spaces after an element, so that a list of nothing else is refused, not empty. */
+  public static final String LIST_SEPARATOR = "(?<=[^\\s,])[\\s,]+";
+
   private ArgumentConverters() {}
 
   public static void register(CommandLine command) {
@@ -27,24 +31,14 @@ public final class ArgumentConverters {
     register(command, Duration.class, text -> Duration.ofMillis(HumanUnit.MILLIS.parse(text)));
     register(command, ByteSize.class, text -> new ByteSize(HumanUnit.BYTES.parse(text)));
     register(command, AccessRule.class, AccessRule::parse);
-    register(command, Start.class, ArgumentConverters::start);
+    register(command, Start.class, Start::parse);
+    register(command, Path.class, TypedPath::parse);
   }
 
   /** Refuses a command line whose values are well formed but make no sense. */
   public static void require(boolean holds, String sentence) {
     if (!holds) {
       throw KeelException.refused(ErrorCode.BAD_REQUEST, sentence);
-    }
-  }
-
-  private static Start start(String text) {
-    try {
-      return Start.parse(text);
-    } catch (KeelException e) {
-      require(
-          e.code() != ErrorCode.INVALID_CURSOR,
-          "the cursor is damaged or is no cursor; give earliest, latest, a time, or a cursor exactly as Keel gave it.");
-      throw e;
     }
   }
 

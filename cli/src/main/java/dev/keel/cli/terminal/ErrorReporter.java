@@ -2,14 +2,19 @@ package dev.keel.cli.terminal;
 
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
+import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.result.Failure;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -27,7 +32,8 @@ public final class ErrorReporter {
             ? Suggestions.forUsage(unknown)
             : Optional.empty();
     String aside = meant.map(word -> didYouMean(word) + " If not, " + help).orElse(help);
-    return report(command, CommandException.withAside(mistake(e), aside), ExitCode.USAGE);
+    String origins = originsOf(e, command).map(text -> text + "; ").orElse("");
+    return report(command, CommandException.withAside(mistake(e), origins + aside), ExitCode.USAGE);
   }
 
   public static int failed(Throwable e, CommandLine command) {
@@ -37,7 +43,9 @@ public final class ErrorReporter {
     return report(
         command,
         Suggestions.forFailure(e, command.getCommandSpec())
-            .map(meant -> CommandException.withAside(sentence, didYouMean(meant)))
+            .map(ErrorReporter::didYouMean)
+            .or(() -> originsOf(unwrap(e), command))
+            .map(aside -> CommandException.withAside(sentence, aside))
             .orElse(sentence),
         status);
   }
@@ -49,6 +57,34 @@ public final class ErrorReporter {
   /** What a future failed with, without the wrapping that it gains on the way. */
   public static Throwable unwrap(Throwable e) {
     return e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;
+  }
+
+  /** Where the flags that an error concerns were set, if not on the command line. */
+  private static Optional<String> originsOf(Throwable e, CommandLine command) {
+    if (!(command.getDefaultValueProvider() instanceof FlagOrigins origins)) {
+      return Optional.empty();
+    }
+    return origins.offered().entrySet().stream()
+        .filter(each -> each.getKey().originalStringValues().isEmpty())
+        .filter(each -> concerns(e, each.getKey(), each.getValue().value()))
+        .map(each -> each.getKey().longestName() + " is from " + each.getValue().origin())
+        .reduce((some, next) -> some + ", " + next);
+  }
+
+  private static boolean concerns(Throwable e, OptionSpec flag, String value) {
+    if (e instanceof ParameterException bad && bad.getArgSpec() != null) {
+      return flag.equals(bad.getArgSpec()) && value.contains(String.valueOf(bad.getValue()));
+    }
+    // Other values, such as the zone "a", may be words of any sentence.
+    boolean isPlace = flag.type() == Path.class || flag.type() == Address.class;
+    return mentions(e, flag.longestName())
+        || (isPlace && mentions(e, Objects.toString(flag.getValue(), value)));
+  }
+
+  private static boolean mentions(Throwable e, String word) {
+    return Pattern.compile("(?<![\\w-])" + Pattern.quote(word) + "(?![\\w-])")
+        .matcher(String.valueOf(e.getMessage()))
+        .find();
   }
 
   private static String didYouMean(String word) {
@@ -76,7 +112,9 @@ public final class ErrorReporter {
   }
 
   private static int report(CommandLine command, String sentence, int status) {
-    command.getErr().println(sentence.replaceAll("\\R", " "));
+    // Someone may give a token in place of a file's name, or a token's file in place of another.
+    String safe = sentence.replaceAll("(keel_\\d+_)[\\w-]{43}", "$1(hidden)");
+    command.getErr().println(safe.replaceAll("\\R", " "));
     return status;
   }
 }

@@ -3,11 +3,10 @@ package dev.keel.cli.terminal;
 import dev.keel.client.ClientOptions;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.client.internal.admin.ClusterAdmin;
-import dev.keel.common.ErrorCode;
-import dev.keel.common.KeelException;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import dev.keel.protocol.access.AccessSecret;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.runtime.real.text.SavedText;
+import dev.keel.runtime.real.tls.TlsContext;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -52,17 +51,18 @@ public final class ServerOption {
   @Nullable String tokenFile;
 
   public InternalClient connect() {
-    ClientOptions options =
+    TlsContext tls =
         given(tlsCa, CA_FLAG, "KEEL_TLS_CA")
-            .map(file -> ClientOptions.DEFAULT.withTlsCaPem(read(file)))
-            .orElse(ClientOptions.DEFAULT);
-    try {
-      return InternalClient.connect(
-          given(server, FLAG, "KEEL_SERVER").orElse(DEV_CLUSTER),
-          accessToken().map(options::withAccessToken).orElse(options));
-    } catch (IllegalArgumentException e) {
-      throw KeelException.refused(ErrorCode.BAD_REQUEST, String.valueOf(e.getMessage()));
-    }
+            .map(ca -> ca.read(file -> TlsContext.trusting(SavedText.read(TypedPath.parse(file)))))
+            .orElse(null);
+    Optional<Setting> servers = given(server, FLAG, "KEEL_SERVER");
+    servers.ifPresent(setting -> setting.read(Address::parseAll));
+    return InternalClient.connect(
+        servers.map(Setting::value).orElse(DEV_CLUSTER),
+        accessToken()
+            .map(secret -> ClientOptions.DEFAULT.withAccessToken(secret.reveal()))
+            .orElse(ClientOptions.DEFAULT),
+        tls);
   }
 
   /** Connects for the sake of one answer. */
@@ -72,24 +72,20 @@ public final class ServerOption {
     }
   }
 
-  private Optional<String> accessToken() {
+  private Optional<AccessSecret> accessToken() {
     return given(tokenFile, TOKEN_FLAG, "KEEL_TOKEN_FILE")
-        .map(file -> TokenFile.read(Path.of(file)).getFirst().reveal())
-        .or(() -> Optional.ofNullable(System.getenv("KEEL_TOKEN")).filter(text -> !text.isBlank()));
-  }
-
-  private static String read(String file) {
-    try {
-      return Files.readString(Path.of(file));
-    } catch (IOException e) {
-      throw new CommandException("The file " + file + " cannot be read.");
-    }
+        .map(TokenFile::firstIn)
+        .or(
+            () ->
+                Setting.ofVariable("KEEL_TOKEN", System.getenv())
+                    .map(token -> token.read(AccessSecret::parse)));
   }
 
   /** A flag's value after the command's name, or before it, or in the environment. */
-  private Optional<String> given(@Nullable String value, String flag, String variable) {
+  private Optional<Setting> given(@Nullable String value, String flag, String variable) {
     String before = spec.root().findOption(flag).getValue();
     return Optional.ofNullable(value != null ? value : before)
-        .or(() -> Optional.ofNullable(System.getenv(variable)).filter(text -> !text.isBlank()));
+        .map(typed -> new Setting(typed, typed, flag))
+        .or(() -> Setting.ofVariable(variable, System.getenv()));
   }
 }

@@ -6,11 +6,11 @@ import java.util.Locale;
 import java.util.Optional;
 
 /** Finds the word that was probably meant. */
-final class Spelling {
+public final class Spelling {
   private Spelling() {}
 
   /** The nearest candidate, if it is within one edit for each three letters, and two at most. */
-  static Optional<String> nearest(String typed, Collection<String> candidates) {
+  public static Optional<String> nearest(String typed, Collection<String> candidates) {
     int allowed = Math.clamp(typed.length() / 3, 1, 2);
     return candidates.stream()
         .filter(candidate -> !candidate.equals(typed) && distance(typed, candidate) <= allowed)

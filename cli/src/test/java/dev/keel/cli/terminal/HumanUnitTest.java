@@ -21,6 +21,20 @@ class HumanUnitTest {
     assertThat(unit.format(amount)).isEqualTo(text);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "MILLIS, 1.5h, 5400000",
+    "MILLIS, 1h30m, 5400000",
+    "MILLIS, ' 7 Days ', 604800000",
+    "MILLIS, 5min, 300000",
+    "BYTES, 1.5KiB, 1536",
+    "BYTES, 2 mib, 2097152",
+    "BYTES, 1Gi, 1073741824"
+  })
+  void otherClearSpellingsAreRead(HumanUnit unit, String text, long amount) {
+    assertThat(unit.parse(text)).isEqualTo(amount);
+  }
+
   @Test
   void bytesAndZeroNeedNoUnit() {
     assertThat(HumanUnit.BYTES.parse("4096")).isEqualTo(4096);
@@ -33,7 +47,18 @@ class HumanUnitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"MILLIS, 5", "MILLIS, -1s", "MILLIS, 999999999999999d", "BYTES, 1GB", "BYTES, ''"})
+  @CsvSource({
+    "MILLIS, 5",
+    "MILLIS, -1s",
+    "MILLIS, 999999999999999d",
+    "BYTES, 1GB",
+    "BYTES, ''",
+    "MILLIS, 6M",
+    "MILLIS, 1h30",
+    "MILLIS, 0.5ms",
+    "MILLIS, 1.000s",
+    "BYTES, 4 096"
+  })
   void whatIsAmbiguousOrTooLargeIsRefused(HumanUnit unit, String text) {
     assertThatThrownBy(() -> unit.parse(text)).hasMessageStartingWith("'" + text + "' is not a ");
   }

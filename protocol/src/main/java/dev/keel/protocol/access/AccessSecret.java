@@ -37,7 +37,7 @@ public record AccessSecret(long id, Bytes key) {
 
   /** Reads what {@link #reveal} wrote, or throws {@link #MALFORMED}. */
   public static AccessSecret parse(String text) {
-    Matcher parts = TEXT.matcher(text.strip());
+    Matcher parts = TEXT.matcher(text.replace("\uFEFF", "").strip());
     if (!parts.matches()) {
       throw MALFORMED.toException();
     }

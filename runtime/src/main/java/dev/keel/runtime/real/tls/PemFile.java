@@ -1,22 +1,18 @@
 package dev.keel.runtime.real.tls;
 
 import dev.keel.common.Bytes;
+import dev.keel.runtime.real.text.SavedText;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 
 /** What a file of certificates or a key held when it was read. */
 record PemFile(String name, Bytes content) {
   static PemFile read(Path path) {
-    try {
-      return new PemFile(path.toString(), Bytes.wrap(Files.readAllBytes(path)));
-    } catch (IOException e) {
-      throw new UncheckedIOException("The file " + path + " cannot be read.", e);
-    }
+    return new PemFile(path.toString(), Bytes.utf8(SavedText.read(path)));
   }
 
   InputStream open() {

@@ -1,8 +1,7 @@
 package dev.keel.runtime.real.tls;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.keel.common.Bytes;
+import dev.keel.runtime.real.text.SavedText;
 import io.netty.handler.ssl.SslContext;
 
 /** The TLS of one process's connections in Keel's protocol. Any thread may use it. */
@@ -17,7 +16,7 @@ public sealed interface TlsContext permits TlsContext.Client, BrokerTls {
    */
   static TlsContext trusting(String pem) {
     return new Client(
-        SslContexts.ofClient(new PemFile("The CA to trust", Bytes.wrap(pem.getBytes(UTF_8)))));
+        SslContexts.ofClient(new PemFile("The CA to trust", Bytes.utf8(SavedText.tidy(pem)))));
   }
 
   /** The innermost cause of a failed handshake, which is the one that says what to mend. */

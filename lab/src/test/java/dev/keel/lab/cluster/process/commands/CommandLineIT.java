@@ -58,7 +58,12 @@ class CommandLineIT {
   void bytesPassUnchanged() {
     keel("topic create raw").lines();
     byte[] input = {'k', -1, '\t', 0, '\t', -2, '\r', '\n'};
-    CLUSTER.launch("produce", "raw").type(input).type("alone".getBytes(UTF_8)).finish().lines();
+    CLUSTER
+        .launch("produce", "raw", "--input", "raw")
+        .type(input)
+        .type("alone".getBytes(UTF_8))
+        .finish()
+        .lines();
 
     Bytes output = keel("consume raw --max 2").output();
     assertThat(output.slice(0, input.length)).isEqualTo(Bytes.wrap(input));
@@ -156,6 +161,18 @@ class CommandLineIT {
     Files.writeString(hosts, "127.0.0.1 keel-0\n");
 
     assertThat(status.finish().lines()).isNotEmpty();
+  }
+
+  @Test
+  void aGroupThatHasAPositionSaysThatItPassesOverTheStart() {
+    List<String> sent = fill("begun", 2);
+    String consume = "consume begun --group begun --max 1 --from earliest";
+    assertThat(keel(consume).stderr()).isEmpty();
+
+    CommandResult again = keel(consume);
+
+    assertThat(again.lines()).containsExactly(sent.getLast());
+    assertThat(again.stderr()).contains("--from counts only for a new group");
   }
 
   @Test

@@ -141,7 +141,7 @@ class ReleaseIT {
             "data-" + index,
             "KEEL_LISTEN",
             sandbox.ports().address(2 * index),
-            "KEEL_GRPC",
+            "KEEL_GRPC_LISTEN",
             grpcAddress(index),
             "KEEL_SEEDS",
             sandbox.ports().address(0),
