@@ -176,10 +176,11 @@ public final class BrokerCommand implements Runnable {
     BrokerAddresses at = BrokerAddresses.of(listen, advertise, http, seeds);
     BrokerId name = new BrokerId(id != null ? id : at.advertised().toString());
     ArgumentConverters.require(
-        name.value().matches("\\p{Graph}{1,300}"), "Give --id a name with no spaces.");
+        name.value().matches("\\p{Graph}{1,300}"), "Give --id a name in ASCII, with no spaces.");
 
     ArgumentConverters.require(
-        zone == null || zone.matches("\\p{Graph}{1,100}"), "Give --zone a name with no spaces.");
+        zone == null || zone.matches("\\p{Graph}{1,100}"),
+        "Give --zone a name in ASCII, with no spaces.");
     ArgumentConverters.require(scrubMibPerSecond > 0, "Give --scrub-rate a number above 0.");
     // A new directory takes its broker's id for good, and that id may be made of the address.
     PortCheck.requireFree(at.listen(), "choose another with --listen");

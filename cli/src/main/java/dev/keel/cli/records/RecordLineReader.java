@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads lines as records. */
 final class RecordLineReader {
   enum Format {
-    /** {@code KEY<tab>VALUE} in UTF-8, as any editor saves it. Empty lines are passed over. */
+    /** {@code KEY<tab>VALUE} in UTF-8, as any editor saves it. Blank lines are passed over. */
     TEXT,
     /** {@code KEY<tab>VALUE}. Nothing is decoded, so any bytes pass. */
     RAW,
@@ -78,10 +78,11 @@ final class RecordLineReader {
           saved.substring(
               saved.startsWith(SavedText.BYTE_ORDER_MARK) ? 1 : 0,
               saved.length() - (saved.endsWith("\r") ? 1 : 0));
-      if (format == Format.TEXT && text.contains("\r")) {
+      if (text.contains("\r")) {
         throw notText("A line has a carriage return inside it: end lines with LF or CRLF");
       }
-      if (!(format == Format.JSON ? text.isBlank() : text.isEmpty())) {
+      // A lone tab is how an empty record is printed.
+      if (!text.isBlank() || (format == Format.TEXT && text.contains("\t"))) {
         return text.getBytes(UTF_8);
       }
     }

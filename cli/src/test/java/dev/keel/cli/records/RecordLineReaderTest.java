@@ -52,9 +52,14 @@ class RecordLineReaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"k\tv\nk\tw", "\uFEFFk\tv\r\nk\tw\r\n", "\nk\tv\r\n\r\n\uFEFFk\tw\n\n"})
+  @ValueSource(strings = {"k\tv\nk\tw", "\uFEFFk\tv\r\nk\tw\r\n", "\nk\tv\r\n\r\n\uFEFFk\tw\n  \n"})
   void textGivesTheSameRecordsHoweverItWasSaved(String text) throws IOException {
     assertThat(read(text, 2)).containsExactly(NewRecord.of("k", "v"), NewRecord.of("k", "w"));
+  }
+
+  @Test
+  void aLoneTabIsAnEmptyRecord() throws IOException {
+    assertThat(read("\t\n", 100)).containsExactly(NewRecord.of("", ""));
   }
 
   @Test
