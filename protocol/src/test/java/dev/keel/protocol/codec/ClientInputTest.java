@@ -32,8 +32,8 @@ class ClientInputTest {
     Bytes plain =
         Frame.CODEC.encode(
             new Notice.Subscribe(1, segment, StepFunction.ZERO, 1, null, 1, signature));
-    // Field 15, which no frame has, of 2^21 bytes.
-    byte[] unknownField = {15 << 3 | 2, (byte) 0x80, (byte) 0x80, (byte) 0x80, 1};
+    // Field 2,032, which no frame has, of 2^21 bytes.
+    byte[] unknownField = {(byte) 0x82, 0x7F, (byte) 0x80, (byte) 0x80, (byte) 0x80, 1};
     byte[] padded =
         ByteBuffer.allocate(plain.length() + unknownField.length + (1 << 21))
             .put(plain.buffer())
