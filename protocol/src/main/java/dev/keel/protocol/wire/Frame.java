@@ -114,7 +114,10 @@ public sealed interface Frame
   @Tag(9)
   record Hearing() implements Frame {}
 
-  /** From one broker to another, in either direction: the sender's flush watermark. */
+  /**
+   * From one broker to another, in either direction: the sender's flush watermark. A client gets
+   * one as the {@link Welcome#boot} of a broker that was still starting.
+   */
   @Tag(10)
   record Flushed(FlushWatermark watermark) implements Frame, BetweenBrokers {}
 

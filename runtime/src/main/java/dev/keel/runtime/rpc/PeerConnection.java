@@ -369,6 +369,8 @@ final class PeerConnection implements Connection.Handler {
       case Frame.Refusal refusal when state != State.UP -> turnedAway(refusal.failure());
       case Frame.Refusal refusal -> calls.fail(refusal);
       case Notice notice -> report((listener, disk) -> listener.hear(disk, notice));
+      case Frame.Flushed(var boot) when shared.self() == null ->
+          shared.seenBoots().remember(peer, requireNonNull(dialled), boot);
       case Frame.Flushed flushed -> shared.watermarks().onPeerWatermark(flushed.watermark());
       case Frame.Ping echo -> detector.echoed();
       case Frame.Hearing slow -> calls.noteSlowLine(now);

@@ -28,12 +28,16 @@ final class SeenBoots {
       byDisk.clear();
       byAddress.clear();
     }
+    remember(peer, address, boot);
+    return isNews;
+  }
+
+  void remember(@Nullable DiskId peer, Address address, FlushWatermark boot) {
     if (peer != null) {
       byDisk.put(peer, boot);
     } else {
       byDisk.putIfAbsent(boot.disk(), boot);
       byAddress.put(address, boot);
     }
-    return isNews;
   }
 }

@@ -78,6 +78,7 @@ public final class ServerConnection implements Connection.Handler {
   private @Nullable Connection tunnel;
 
   private @Nullable FlushWatermark sentWatermark;
+  private @Nullable FlushWatermark untoldBoot;
   private @Nullable ClusterLineage sentLineage;
   private boolean accepted;
   private long unacceptedBytes;
@@ -314,7 +315,8 @@ public final class ServerConnection implements Connection.Handler {
     }
     hello = first;
     tryAccept();
-    FlushWatermark boot = history == null ? null : new FlushWatermark(self, history.boot(), 0);
+    untoldBoot = history == null ? null : new FlushWatermark(self, history.boot(), 0);
+    FlushWatermark boot = takeBootIfPassed();
     sentLineage = handler.lineage();
     if (sentLineage != null
         && first.cluster() != null
@@ -377,10 +379,27 @@ public final class ServerConnection implements Connection.Handler {
     if (broker() != null) {
       sentWatermark = watermarks.sendIfChanged(connection, sentWatermark);
     }
+    FlushWatermark boot = takeBootIfPassed();
+    if (boot != null) {
+      connection.send(Frame.CODEC.encode(new Frame.Flushed(boot)));
+    }
     quietSinceNanos = OptionalLong.empty();
 
     connection.send(frame);
     connections.buffered(frame.length());
+  }
+
+  /**
+   * No peer hears of a boot that has not passed its rollback check. If a client had, it would take
+   * a restore of this one disk for that of the cluster.
+   */
+  private @Nullable FlushWatermark takeBootIfPassed() {
+    FlushWatermark boot = untoldBoot;
+    if (boot == null || watermarks.own() == null) {
+      return null;
+    }
+    untoldBoot = null;
+    return boot;
   }
 
   private void reject(String what) {
