@@ -30,6 +30,6 @@ public record GivenUpDiskRelease(DataContext context, Runnable released) {
   }
 
   private boolean needsThisDisk(VnodeStatus vnode) {
-    return vnode.segmentsToDrain().containsKey(context.self());
+    return vnode.givenUpHolders().contains(context.self());
   }
 }

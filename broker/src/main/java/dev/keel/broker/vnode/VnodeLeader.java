@@ -275,7 +275,8 @@ final class VnodeLeader {
         topics.all().stream()
             .filter(Topic::isRetentionPaused)
             .map(topic -> topic.name().value())
-            .toList());
+            .toList(),
+        topicLeader.givenUpHolders());
   }
 
   private <R> void read(Callback<R> done, Supplier<R> answer) {

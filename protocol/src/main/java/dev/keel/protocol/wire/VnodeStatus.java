@@ -15,9 +15,9 @@ import java.util.Map;
  * @param votersCaughtUp whether every voter has answered since the question came, and is caught up
  * @param offlineTopics those with a range that has lost a majority of its replicas
  * @param orphanedTails those that may have been acknowledged
- * @param segmentsToDrain for each draining or given-up disk that is still needed, by how many
- *     segments
+ * @param segmentsToDrain for each draining disk that is still needed, by how many segments
  * @param pausedRetention the topics whose retention awaits an operator, after a recovery
+ * @param givenUpHolders the given-up disks that must keep their copies, should they return
  */
 public record VnodeStatus(
     LeaderHint leader,
@@ -30,4 +30,5 @@ public record VnodeStatus(
     List<String> offlineTopics,
     List<OrphanedTail> orphanedTails,
     Map<DiskId, Integer> segmentsToDrain,
-    List<String> pausedRetention) {}
+    List<String> pausedRetention,
+    List<DiskId> givenUpHolders) {}

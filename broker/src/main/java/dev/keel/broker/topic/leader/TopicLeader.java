@@ -282,8 +282,11 @@ public final class TopicLeader {
           .forEach((disk, n) -> needed.merge(disk, n, Integer::sum));
       needed.keySet().retainAll(context.map().departures().keySet());
     }
-    needed.putAll(orphans.possibleTailsOfGivenUpDisks());
     return needed;
+  }
+
+  public List<DiskId> givenUpHolders() {
+    return orphans.givenUpHolders();
   }
 
   /** A new leader of a long history answers only once it has counted the segments. */

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.state.PossibleTail;
-import dev.keel.broker.topic.state.PossibleTails;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.Bytes;
 import dev.keel.common.Done;
@@ -89,16 +88,11 @@ public final class OrphanAudit {
     return counts;
   }
 
-  /**
-   * The same for each disk that was given up, which keeps its copies until it has none of these.
-   */
-  public Map<DiskId, Integer> possibleTailsOfGivenUpDisks() {
-    PossibleTails tails = context.topics().tails();
-    Map<DiskId, Integer> counts = new LinkedHashMap<>();
-    tails.holders().stream()
+  /** The disks that were given up, which keep their copies until they have no possible tail. */
+  public List<DiskId> givenUpHolders() {
+    return context.topics().tails().holders().stream()
         .filter(context.view().get()::isGivenUp)
-        .forEach(holder -> counts.put(holder, (int) tails.heldBy(holder).count()));
-    return counts;
+        .toList();
   }
 
   public void runRound() {

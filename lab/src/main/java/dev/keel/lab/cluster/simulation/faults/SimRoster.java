@@ -112,10 +112,7 @@ final class SimRoster {
         () -> diskDamageLimit.isRepaired() || context.activeFaults().areOver(),
         () -> {
           if (diskDamageLimit.isRepaired()) {
-            diskDamageLimit.begin(removed);
-            simCrashFaults.destroy(removed);
-            diskDamageLimit.noteDestroyed(removed);
-            diskDamageLimit.awaitRepair();
+            switchOffForGood(removed);
           }
           done.run();
         });

@@ -72,6 +72,16 @@ class GiveUpTest {
   }
 
   @Test
+  void aGivenUpBrokerThatNeverReturnsLeavesTheRoster() {
+    cluster.giveUp(absent);
+    cluster.addBroker();
+
+    cluster.awaitStatus(status -> status.view().map().broker(absentDisk).isEmpty());
+
+    assertThatNothingIsLost();
+  }
+
+  @Test
   void anEmptyBrokerUnderItsIdEndsTheWaitToo() {
     absent.machine().wipe();
     absent.start();
