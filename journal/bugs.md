@@ -290,7 +290,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [288](bugs/288-recovery-loops-on-a-large-namesake.md) | A recovery began again for ever if a taken-back namesake had very many segments | fixed |
 | [289](bugs/289-missed-brokers-use-the-copies.md) | Brokers that a restore never stopped took the copies for their peers | fixed |
 | [290](bugs/290-replaced-majority.md) | A majority that was to be off can acknowledge records that are lost | contained; the rest has no fix |
-| [291](bugs/291-restarts-use-up-the-reserve.md) | On disks that something else keeps full, restarts use up the reserve | **open** |
+| [291](bugs/291-restarts-use-up-the-reserve.md) | On disks that something else keeps full, restarts use up the reserve | fixed |
 | [292](bugs/292-missing-right-taken-for-an-outage.md) | Under a token without `describe:cluster`, the status reported a false outage | fixed |
 | [293](bugs/293-kafkajs-reports-records-it-never-sent.md) | KafkaJS reported records as stored that it had never sent | fixed |
 | [294](bugs/294-close-takes-97-seconds.md) | In an outage, a Java client with a subscription took 97 s to close | fixed |

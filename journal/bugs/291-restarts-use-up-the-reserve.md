@@ -8,11 +8,17 @@ Nothing is lost. It has not been seen on real brokers.
 **Cause:** a restart ends every segment that its broker was writing. Each seal adds to the vnode's state and to its replicas' checkpoints, even if the segment is empty, and that space comes out of the reserve.
 Once the reserve is smaller than a rewrite of the Raft logs, the journal waits for space.
 
-**Open:** a reserve is finite, and a reader needs a seal after each restart. So a whole fix must at some point refuse seals, and with them reads, to keep deletions possible. That was not built.
-A part was built: while every broker is full, `WriterBalancer` left a restarted writer's segments alone until a client asked for them. The reserves then lasted through 16 restarts, in two runs.
-It was left out. It spares only topics that have no reader and no retention, and it would take the failovers out of the check that found 239.
-Grow the volume, or remove what else is on it, and the broker goes on by itself.
+**Fix:** a reserve is finite, so seals must stop somewhere. A broker gossips when it has less free than one and a half times its Raft logs. Its vnodes then seal only for a deletion or a retention, if most of their replicas are full.
 
-**Test:** `ExhaustedReserveTest.alsoAfterManyRestarts` is expected to fail.
+That alone passed the test, but not with a producer for every topic. A broker called itself healthy for its first 0.3 s, in which a thousand topics failed over, and the reserves were gone after four restarts.
+So a broker now measures its space before it gossips.
 
-**Cost:** none.
+Two other ways were not taken. Leaving a restarted writer's segments alone until a client asks spares only topics that nobody uses.
+An empty segment's seal that left nothing behind would forget the skipped positions and numbers, by which a restore is noticed.
+
+A broker that is the only full replica of its vnodes stops no failover, so it can still use up its own reserve. Its vnodes go on without it, and it waits for space.
+
+**Test:** `ExhaustedReserveTest.alsoAfterManyRestarts` and `aTopicCanBeDeletedAfterRestartsAtWhichEveryTopicHasAProducer`.
+
+**Cost:** readers of an active segment wait once seals have stopped, which is sooner than the reserve used to end. At the simulator's sizes that can be the first or second restart, and not the seventh.
+For the same reason fewer topics fail over in `FullClusterCheck` than when it found 239.

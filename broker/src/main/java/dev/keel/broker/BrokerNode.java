@@ -107,8 +107,14 @@ public final class BrokerNode {
     Storage storage = recover(host, disk, settings, diskLoop.random());
     disk.reserveFor(storage.metadataHeadroom(), storage.sortingReserve());
     DiskIdentity identity = directory.identity();
+    // The failovers after a restart begin sooner than the data loop's first report.
+    BrokerCondition first =
+        BrokerCondition.atStart(
+            disk.freeBytes()
+                < settings.storage().headroomBytes() + storage.metadataHeadroom().bytes(),
+            disk.freeBytes() < storage.metadataHeadroom().keptFromSeals());
     healthMonitor =
-        new HealthMonitor(host.newLoop("health"), identity.disk(), this::announceCondition);
+        new HealthMonitor(host.newLoop("health"), identity.disk(), first, this::announceCondition);
     var tenure =
         new LocalTenure(
             identity, disk, new ProofStore(runDirectory), storage.journal(), controlLoop, diskLoop);
@@ -148,6 +154,7 @@ public final class BrokerNode {
                       wrong -> supervisor.stop(wrong.message()),
                       this::quarantine,
                       supervisor::restart);
+              membership.declare(first);
               membership.onChange(
                   next -> mayHaveForgottenRevocations = membership.mayHaveForgottenRevocations());
               membership.onChange(this::publishViewToDataPlane);

@@ -208,6 +208,7 @@ final class DataPlane implements RpcHandler {
         !writers.isEmpty(),
         store.isFull(),
         store.isFullForMetadata(),
+        store.isFullForSeals(),
         store.flushDelay(),
         writers.isNetworkSlow(),
         writers.writeLoad());

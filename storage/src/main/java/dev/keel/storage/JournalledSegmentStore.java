@@ -78,6 +78,11 @@ final class JournalledSegmentStore implements SegmentStore {
   }
 
   @Override
+  public boolean isFullForSeals() {
+    return localSegments.freeSpace().isFullForSeals();
+  }
+
+  @Override
   public boolean hasHeadroomFor(long recordBytes) {
     return localSegments.freeSpace().hasHeadroomFor(recordBytes);
   }

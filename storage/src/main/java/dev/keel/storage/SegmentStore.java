@@ -67,6 +67,9 @@ public interface SegmentStore {
   /** Whether more metadata would take the space that the disk needs in order to be emptied. */
   boolean isFullForMetadata();
 
+  /** Whether even the little metadata that each seal adds could take that space. */
+  boolean isFullForSeals();
+
   /** Whether even a full disk can take these records, for a seal, and still empty itself. */
   boolean hasHeadroomFor(long recordBytes);
 

@@ -319,6 +319,7 @@ final class WriteBufferSorter {
         retryNeeded ? 0 : disk.freeBytes(),
         keptBytes(),
         metadataKeptBytes,
+        metadata.keptFromSeals(),
         localSegments.freeSpace().isFull());
   }
 

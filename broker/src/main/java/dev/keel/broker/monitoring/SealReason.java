@@ -2,7 +2,7 @@ package dev.keel.broker.monitoring;
 
 import org.slf4j.event.Level;
 
-/** Why a segment is sealed. It is logged and counted, and decides nothing. */
+/** Why a segment is sealed. It is logged and counted. */
 public enum SealReason {
   WRITER_FAILED(Level.INFO, "its writer does not answer, or has restarted"),
   FOLLOWER_FAILED(Level.INFO, "a follower is unfit, and could not be replaced in place"),
@@ -24,5 +24,10 @@ public enum SealReason {
   SealReason(Level level, String explanation) {
     this.level = level;
     this.explanation = explanation;
+  }
+
+  /** Whether a deletion, or a retention, may be waiting for such a seal. */
+  public boolean mayFreeSpace() {
+    return this == DELETION || this == REVIVAL || this == RETENTION || this == WRITER_ASKED;
   }
 }

@@ -143,6 +143,7 @@ final class PlannerFixture {
               false,
               0,
               List.of(),
+              false,
               false);
       liveness.put(
           disk,

@@ -11,6 +11,7 @@ import java.util.List;
  * @param degraded its process keeps stalling, its disk or network is slow, or it is in a minority
  * @param full its disk has no free space for more records
  * @param fullForMetadata nor has it any for new topics or groups
+ * @param fullForSeals it has little more than it needs in order to be emptied
  * @param writeLoad what its writers take in, as {@link WriteLoads} counts it
  * @param awaited the silent disks that its replica sets wait for, since a replica that does answer
  *     may have lost writes
@@ -24,22 +25,45 @@ public record BrokerCondition(
     boolean fullForMetadata,
     int writeLoad,
     List<DiskId> awaited,
-    boolean unsureOfRevocations) {
+    boolean unsureOfRevocations,
+    boolean fullForSeals) {
   public static final BrokerCondition HEALTHY =
-      new BrokerCondition(false, false, false, false, false, 0, List.of(), false);
+      new BrokerCondition(false, false, false, false, false, 0, List.of(), false, false);
+
+  /** Of a broker that has just started, and knows only how much space it has. */
+  public static BrokerCondition atStart(boolean full, boolean fullForSeals) {
+    return new BrokerCondition(
+        false, false, false, full, fullForSeals, 0, List.of(), false, fullForSeals);
+  }
 
   public BrokerCondition withDegraded(boolean isDegraded) {
     return new BrokerCondition(
-        stopping, slow, isDegraded, full, fullForMetadata, writeLoad, awaited, unsureOfRevocations);
+        stopping,
+        slow,
+        isDegraded,
+        full,
+        fullForMetadata,
+        writeLoad,
+        awaited,
+        unsureOfRevocations,
+        fullForSeals);
   }
 
   public BrokerCondition withAwaited(List<DiskId> disks) {
     return new BrokerCondition(
-        stopping, slow, degraded, full, fullForMetadata, writeLoad, disks, unsureOfRevocations);
+        stopping,
+        slow,
+        degraded,
+        full,
+        fullForMetadata,
+        writeLoad,
+        disks,
+        unsureOfRevocations,
+        fullForSeals);
   }
 
   public BrokerCondition withUnsureOfRevocations(boolean unsure) {
     return new BrokerCondition(
-        stopping, slow, degraded, full, fullForMetadata, writeLoad, awaited, unsure);
+        stopping, slow, degraded, full, fullForMetadata, writeLoad, awaited, unsure, fullForSeals);
   }
 }

@@ -131,9 +131,24 @@ public record ClusterView(
 
   /** Whether a replica of the vnode that is up has no free space for more metadata. */
   public boolean isFullForMetadata(VnodeId vnode) {
+    return conditionsOf(vnode).anyMatch(BrokerCondition::fullForMetadata);
+  }
+
+  /**
+   * Whether a replica of the vnode needs its last space for deletions. That stops no failover while
+   * most replicas have space for records.
+   */
+  public boolean isFullForSeals(VnodeId vnode) {
+    return conditionsOf(vnode).anyMatch(BrokerCondition::fullForSeals)
+        && 2 * conditionsOf(vnode).filter(BrokerCondition::full).count()
+            > map.replicasOf(vnode).size();
+  }
+
+  private Stream<BrokerCondition> conditionsOf(VnodeId vnode) {
     return map.replicasOf(vnode).stream()
         .map(liveness::get)
-        .anyMatch(seen -> seen != null && seen.up() && seen.condition().fullForMetadata());
+        .filter(seen -> seen != null && seen.up())
+        .map(BrokerLiveness::condition);
   }
 
   /**

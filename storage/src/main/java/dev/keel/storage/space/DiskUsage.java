@@ -7,10 +7,15 @@ package dev.keel.storage.space;
  *     MetadataHeadroom}, and space to write the largest file again without what has been deleted
  *     from it
  * @param metadataKeptBytes the part of that which must also stay free of new topics and groups
+ * @param sealKeptBytes the part of that which must stay free of what seals add, too
  * @param refusesRecords whether the broker does so now, which makes any space worth freeing
  */
 public record DiskUsage(
-    long freeBytes, long keptBytes, long metadataKeptBytes, boolean refusesRecords) {
+    long freeBytes,
+    long keptBytes,
+    long metadataKeptBytes,
+    long sealKeptBytes,
+    boolean refusesRecords) {
   /** A full disk must gain this part of what is kept before it takes records, so as not to flap. */
   private static final int MARGIN_DIVISOR = 4;
 

@@ -14,7 +14,7 @@ public final class FreeSpaceEstimate {
   private static final int WRITES_PER_RECORD = 2;
 
   private final SortingReserve reserve;
-  private DiskUsage usage = new DiskUsage(Long.MAX_VALUE, 0, 0, false);
+  private DiskUsage usage = new DiskUsage(Long.MAX_VALUE, 0, 0, 0, false);
   private long unsortedBytes;
   private volatile boolean full;
 
@@ -34,6 +34,10 @@ public final class FreeSpaceEstimate {
 
   public boolean isFullForMetadata() {
     return usage.freeBytes() < usage.metadataKeptBytes();
+  }
+
+  public boolean isFullForSeals() {
+    return usage.freeBytes() < usage.sealKeptBytes();
   }
 
   /** Whether these would fit too, and leave Raft and deletions half of what is kept for them. */

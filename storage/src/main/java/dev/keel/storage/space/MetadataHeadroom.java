@@ -20,6 +20,11 @@ public final class MetadataHeadroom {
     return Math.min(headroomBytes / 4, fixedReserveBytes / 2) + bytes();
   }
 
+  /** A second copy of every Raft log, and half of the space for what Raft writes between copies. */
+  public long keptFromSeals() {
+    return raftLogHeadroomBytes / 4 * 3;
+  }
+
   void setFixedReserveBytes(long bytes) {
     fixedReserveBytes = bytes;
   }

@@ -1,5 +1,6 @@
 package dev.keel.broker.liveness.health;
 
+import dev.keel.protocol.cluster.BrokerCondition;
 import java.time.Duration;
 
 /**
@@ -11,11 +12,21 @@ public record DataLoopStatus(
     boolean writing,
     boolean full,
     boolean fullForMetadata,
+    boolean fullForSeals,
     Duration flushDelay,
     boolean networkSlow,
     int writeLoad) {
   public static final Duration PERIOD = Duration.ofMillis(200);
 
-  static final DataLoopStatus NONE =
-      new DataLoopStatus(false, false, false, Duration.ZERO, false, 0);
+  /** What is assumed until the first report. */
+  static DataLoopStatus atStart(BrokerCondition first) {
+    return new DataLoopStatus(
+        false,
+        first.full(),
+        first.fullForMetadata(),
+        first.fullForSeals(),
+        Duration.ZERO,
+        false,
+        0);
+  }
 }

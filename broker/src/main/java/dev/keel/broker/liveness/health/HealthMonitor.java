@@ -37,15 +37,18 @@ public final class HealthMonitor {
 
   private final StallDetector degraded =
       new StallDetector(Duration.ofMillis(100), Duration.ofMillis(1500));
-  private BrokerCondition condition = BrokerCondition.HEALTHY;
-  private DataLoopStatus data = DataLoopStatus.NONE;
+  private BrokerCondition condition;
+  private DataLoopStatus data;
   private @Nullable HandoverProgress handoverProgress;
   private @Nullable HandoverWait shutdown;
   private long lastTickNanos;
   private volatile boolean started;
 
   /** {@code onChange} is called on {@code loop}, and not before {@link #start}. */
-  public HealthMonitor(Loop loop, DiskId self, Consumer<BrokerCondition> onChange) {
+  public HealthMonitor(
+      Loop loop, DiskId self, BrokerCondition first, Consumer<BrokerCondition> onChange) {
+    this.condition = first;
+    this.data = DataLoopStatus.atStart(first);
     this.loop = loop;
     this.self = self;
     this.onChange = onChange;
@@ -108,7 +111,8 @@ public final class HealthMonitor {
             data.fullForMetadata(),
             data.writeLoad(),
             List.of(),
-            false);
+            false,
+            data.fullForSeals());
     if (now.degraded() && !condition.degraded()) {
       LOG.warn(
           "This broker keeps stalling, or its disk or network is slow, so it asks others to take its work.");

@@ -1,6 +1,7 @@
 package dev.keel.broker.topic.locate;
 
 import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.seal.SegmentSealer;
 import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.common.Done;
@@ -125,11 +126,17 @@ public final class SegmentLocator {
       Gather.<ActiveRange, Done>each(
           unready,
           (range, changed) -> opener.openOrReplace(topic, range, changed),
-          results ->
+          results -> {
+            if (ready.isEmpty()
+                && results.stream().allMatch(Result.failed(SegmentSealer.NO_SPACE)::equals)) {
+              done.fail(SegmentSealer.NO_SPACE);
+            } else {
               attempt(
                   request,
                   Gather.values(results).size() == results.size() ? attemptsLeft - 1 : 0,
-                  done));
+                  done);
+            }
+          });
     } else if (ready.isEmpty() && (unready.isEmpty() || !onlyOffline)) {
       done.refuse(
           ErrorCode.UNAVAILABLE,

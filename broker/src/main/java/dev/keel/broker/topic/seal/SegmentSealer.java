@@ -57,6 +57,11 @@ import java.util.stream.Stream;
  * lets it end.
  */
 public final class SegmentSealer {
+  /** Each seal adds metadata for good, and restarts bring seals without end. */
+  public static final Failure NO_SPACE =
+      Failure.refused(
+          ErrorCode.DISK_FULL,
+          "The brokers keep their last space for deletions, so no writer is replaced: delete a topic, or add space.");
 
   private final TopicContext context;
   private final SegmentPlacer placer;
@@ -129,6 +134,8 @@ public final class SegmentSealer {
           });
     } else if (conflicting.isPresent() || (!deletes && awaitingDeletion.contains(topic.id()))) {
       waiters.await(conflicting.orElse(sealJob.ranges.getFirst()).id(), RequestWaits.SEAL, changed);
+    } else if (!reason.mayFreeSpace() && context.view().get().isFullForSeals(context.vnode())) {
+      context.loop().execute(() -> changed.fail(NO_SPACE));
     } else {
       begin(sealJob, changed);
     }

@@ -16,7 +16,11 @@ class HealthMonitorTest {
   private final Machine machine = world.addMachine("broker");
   private final List<BrokerCondition> announced = new ArrayList<>();
   private final HealthMonitor monitor =
-      new HealthMonitor(machine.start().newLoop("health"), new DiskId(1), announced::add);
+      new HealthMonitor(
+          machine.start().newLoop("health"),
+          new DiskId(1),
+          BrokerCondition.HEALTHY,
+          announced::add);
 
   @Test
   void itAnnouncesNoStallToABrokerThatIsStillBeingBuilt() {

@@ -25,7 +25,8 @@ final class FullClusterCheck {
   private static final int RECORDS_A_BURST = 500;
   private static final int LOAD_SECONDS = 20;
   private static final int FILLS = 3;
-  private static final int TOPICS = 1_500;
+  static final String PREFIX = "t".repeat(190);
+  static final int TOPICS = 1_500;
   private static final int TOPICS_AT_ONCE = 100;
   private static final int ATTEMPTS = 10;
 
@@ -82,10 +83,9 @@ final class FullClusterCheck {
   }
 
   private void makeMetadata() {
-    String prefix = "t".repeat(190);
     for (int first = 0; first < TOPICS; first += TOPICS_AT_ONCE) {
       IntStream.range(first, first + TOPICS_AT_ONCE)
-          .mapToObj(i -> cluster.admin().createTopic(prefix + i, TopicSettings.DEFAULT))
+          .mapToObj(i -> cluster.admin().createTopic(PREFIX + i, TopicSettings.DEFAULT))
           .toList()
           .forEach(cluster::await);
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.simulator.World;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import dev.keel.storage.format.FileKind;
 import java.time.Duration;
@@ -33,7 +32,6 @@ class ExhaustedReserveTest {
 
   /** Each restart seals a segment of every topic, and the neighbour never gives a byte back. */
   @Test
-  @ExpectedToFail(bug = 291, with = "brokers that hold records")
   void alsoAfterManyRestarts() {
     var cluster = new SimCluster(new World(1), 4, 8, StorageSettings.SMALL);
     new FullClusterCheck(cluster).run();
@@ -49,6 +47,27 @@ class ExhaustedReserveTest {
         .filteredOn(ExhaustedReserveTest::holdsRecords)
         .as("brokers that hold records")
         .isEmpty();
+  }
+
+  /** Their failovers begin within moments of each start. */
+  @Test
+  void aTopicCanBeDeletedAfterRestartsAtWhichEveryTopicHasAProducer() {
+    var cluster = new SimCluster(new World(1), 4, 8, StorageSettings.SMALL);
+    new FullClusterCheck(cluster).run();
+    var producer = cluster.client().producer();
+    cluster.connectAfresh();
+    for (int i = 0; i < 6; i++) {
+      cluster.brokers().forEach(SimBroker::restart);
+      for (int topic = 0; topic < FullClusterCheck.TOPICS; topic++) {
+        var unused = producer.send(FullClusterCheck.PREFIX + topic, "a", "a1");
+      }
+      cluster.runFor(Duration.ofSeconds(12));
+    }
+
+    cluster.await(cluster.admin().deleteTopic(FullClusterCheck.LOAD));
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.brokers()).filteredOn(ExhaustedReserveTest::holdsRecords).isEmpty();
   }
 
   /** The seed that first showed it. Unlike the scenario, it checks the records and cursors too. */
