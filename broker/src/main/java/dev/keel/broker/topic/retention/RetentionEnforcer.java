@@ -101,6 +101,7 @@ public final class RetentionEnforcer {
                 }
               });
     }
+    correctFutureDates(time);
     long now = time.earliestMillis();
     expire(now);
     for (Topic topic : context.topics().all()) {
@@ -109,6 +110,28 @@ public final class RetentionEnforcer {
       }
     }
     lastRoundMillis = now;
+  }
+
+  /**
+   * A clock that was ahead may have dated a topic's oldest segment. A date is only an upper bound,
+   * and every later poll gives another.
+   */
+  private void correctFutureDates(MajorityTime time) {
+    List<SegmentId> misdated =
+        context.topics().all().stream()
+            .filter(RetentionEnforcer::limitsAge)
+            .flatMap(topic -> topic.sealedSegments().oldest(1).stream())
+            .filter(oldest -> oldest.isDatedWellAfter(time.latestMillis()))
+            .map(SealedSegment::id)
+            .limit(TopicCommand.MAX_SEGMENTS)
+            .toList();
+    if (!misdated.isEmpty()) {
+      context
+          .leadership()
+          .propose(
+              new TopicCommand.DateSegments(misdated, time.latestMillis(), uptime.nowMillis()),
+              Callback.ignore());
+    }
   }
 
   private void expire(long now) {

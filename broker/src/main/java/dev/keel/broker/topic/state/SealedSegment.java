@@ -1,5 +1,6 @@
 package dev.keel.broker.topic.state;
 
+import dev.keel.broker.clock.ClockPoll;
 import dev.keel.broker.clock.TimestampClock;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.segment.Segment;
@@ -55,6 +56,19 @@ public record SealedSegment(
 
   boolean isDated() {
     return sealedByMillis != UNDATED;
+  }
+
+  /** Whether it has a date that is later than this by more than right clocks differ. */
+  public boolean isDatedWellAfter(long millis) {
+    return isDated() && sealedByMillis > millis + ClockPoll.CLOSE_MILLIS;
+  }
+
+  /** Its date by the uptime stays, so clocks that are behind together delete nothing early. */
+  SealedSegment datedNoLaterThan(long millis) {
+    return isDatedWellAfter(millis)
+        ? new SealedSegment(
+            segment, end, bytes, lastTimestampMillis, millis, replicas, sealedByUptimeMillis)
+        : this;
   }
 
   SealedSegment datedAt(long millis, long uptimeMillis) {

@@ -127,7 +127,7 @@ final class SealedSegmentEditor {
         date.segments(),
         segment ->
             segment.isDated()
-                ? segment
+                ? segment.datedNoLaterThan(date.sealedByMillis())
                 : segment.datedAt(date.sealedByMillis(), topics.clock().uptimeMillis()));
   }
 }
