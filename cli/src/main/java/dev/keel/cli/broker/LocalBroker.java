@@ -118,7 +118,7 @@ final class LocalBroker implements ProcessSupervisor {
         new Boot(
             new RealHost("keel", LocalBroker::halt, metrics.host(), tls),
             RealDisk.open(data),
-            runDirectory.map(path -> new RealRunDirectory(path, data)));
+            runDirectory.map(path -> new RealRunDirectory(path, settings.id(), data)));
     boot.disk().timeFlushes(metrics.host()::flushed);
     node =
         BrokerNode.start(

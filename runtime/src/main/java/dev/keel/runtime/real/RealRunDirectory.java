@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.keel.common.Bytes;
+import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.runtime.RunDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,22 +24,23 @@ import java.util.UUID;
 
 /**
  * One broker's files in a directory of a file system in memory. Brokers may share the directory,
- * even a broker and a clone of it, since each name begins with a hash of its data directory's path.
+ * since each name begins with a hash of the broker's id and its data directory's path. A clone has
+ * its original's id, and containers have one path.
  */
 public final class RealRunDirectory implements RunDirectory, AutoCloseable {
   private final Path directory;
   private final String prefix;
   private final Map<String, FileChannel> open = new HashMap<>();
 
-  public RealRunDirectory(Path directory, Path data) {
+  public RealRunDirectory(Path directory, BrokerId broker, Path data) {
     this.directory = directory;
-    this.prefix = prefixOf(data);
+    this.prefix = prefixOf(broker, data);
   }
 
   /** How the names of the files of the broker on this data directory begin. */
-  public static String prefixOf(Path data) {
-    return UUID.nameUUIDFromBytes(data.toAbsolutePath().normalize().toString().getBytes(UTF_8))
-        + ".";
+  public static String prefixOf(BrokerId broker, Path data) {
+    String owner = broker + " " + data.toAbsolutePath().normalize();
+    return UUID.nameUUIDFromBytes(owner.getBytes(UTF_8)) + ".";
   }
 
   @Override
