@@ -10,6 +10,7 @@ import dev.keel.gateway.http.PendingResponse;
 import dev.keel.gateway.http.RawBody;
 import dev.keel.gateway.http.RouteAccess;
 import dev.keel.protocol.access.Right;
+import dev.keel.runtime.access.Authenticator;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
@@ -21,6 +22,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -78,12 +80,14 @@ public final class MetricsEndpoint {
     return new HttpRoute(
         "GET",
         "/metrics",
-        // The alert on a minority must fire, though it cannot tell whether the token is revoked.
+        // These alerts must fire, though the broker cannot tell whether the token is revoked.
         RouteAccess.cluster(Right.DESCRIBE)
-            .answeringInMinority(
-                new RawBody(
-                    "text/plain; version=0.0.4; charset=utf-8",
-                    Bytes.utf8("keel_broker_condition{condition=\"minority\"} 1\n"))),
+            .answeringInDoubt(
+                Map.of(
+                    Authenticator.IN_MINORITY,
+                    onlyCondition("minority"),
+                    Authenticator.TOO_FEW_DISKS,
+                    onlyCondition("waiting"))),
         request -> {
           CompletableFuture<Done> sampled = new CompletableFuture<>();
           sampler.accept(() -> sampled.complete(Done.DONE));
@@ -96,6 +100,12 @@ public final class MetricsEndpoint {
 
   public PrometheusRegistry registry() {
     return registry;
+  }
+
+  private static RawBody onlyCondition(String condition) {
+    return new RawBody(
+        "text/plain; version=0.0.4; charset=utf-8",
+        Bytes.utf8("keel_broker_condition{condition=\"" + condition + "\"} 1\n"));
   }
 
   private void registerJvmMetrics() {

@@ -1,6 +1,5 @@
 package dev.keel.gateway.http;
 
-import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.protocol.access.Permission;
 import dev.keel.protocol.access.Right;
@@ -56,8 +55,8 @@ record HttpAuthorizer(Authenticator authenticator, CrossSiteCheck crossSite, Str
     try {
       caller = authenticate(head);
     } catch (KeelException refusal) {
-      RawBody instead = route.access().inMinority();
-      if (instead == null || refusal.code() != ErrorCode.MINORITY) {
+      RawBody instead = route.access().inDoubt().get(Failure.of(refusal));
+      if (instead == null) {
         throw refusal;
       }
       return PendingResponse.reading(CompletableFuture.completedFuture(instead));

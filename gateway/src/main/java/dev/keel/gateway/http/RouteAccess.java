@@ -2,6 +2,8 @@ package dev.keel.gateway.http;
 
 import dev.keel.protocol.access.Permission;
 import dev.keel.protocol.access.Right;
+import dev.keel.protocol.result.Failure;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -10,16 +12,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param permission what the caller's access token must allow, given the path's names. Null if any
  *     token will do
- * @param inMinority what a token that may have been revoked gets in place of a refusal. It must
+ * @param inDoubt what a token that may have been revoked gets in place of each refusal. It must
  *     tell no more than the refusal would
  */
 public record RouteAccess(
     boolean needsToken,
     @Nullable Function<RoutedRequest, Permission> permission,
-    @Nullable RawBody inMinority) {
+    Map<Failure, RawBody> inDoubt) {
 
   public RouteAccess(boolean needsToken, @Nullable Function<RoutedRequest, Permission> permission) {
-    this(needsToken, permission, null);
+    this(needsToken, permission, Map.of());
   }
 
   /** For probes, and for files that are the same on every cluster. */
@@ -42,7 +44,7 @@ public record RouteAccess(
     return new RouteAccess(true, request -> Permission.cluster(right));
   }
 
-  public RouteAccess answeringInMinority(RawBody answer) {
-    return new RouteAccess(needsToken, permission, answer);
+  public RouteAccess answeringInDoubt(Map<Failure, RawBody> answers) {
+    return new RouteAccess(needsToken, permission, answers);
   }
 }

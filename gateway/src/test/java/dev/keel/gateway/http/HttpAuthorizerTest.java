@@ -20,6 +20,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -148,6 +149,18 @@ class HttpAuthorizerTest {
   }
 
   @Test
+  void aBrokerThatWaitsForAbsentOnesStillTellsAScraperSo() throws IOException {
+    RawHttpClient caller = serve(withTokens);
+    String token = "Authorization: Bearer " + secret.reveal();
+
+    withTokens.doubtTokensWhen(() -> Authenticator.TOO_FEW_DISKS);
+    assertThat(caller.send(head("GET /t/metrics", token)).answer().body().asText())
+        .isEqualTo("waiting");
+    withTokens.doubtTokensWhen(() -> Authenticator.OUT_OF_TOUCH);
+    assertThat(caller.send(head("GET /t/metrics", token)).answer().status()).isEqualTo(503);
+  }
+
+  @Test
   void revokingATokenEndsItsLongPoll() throws IOException {
     RawHttpClient caller =
         serve(withTokens).send(head("GET /t/poll", "Authorization: Bearer " + secret.reveal()));
@@ -172,8 +185,12 @@ class HttpAuthorizerTest {
             new HttpRoute(
                 "GET",
                 "/{topic}/metrics",
-                access.answeringInMinority(
-                    new RawBody("application/json", Bytes.utf8("\"minority\""))),
+                access.answeringInDoubt(
+                    Map.of(
+                        Authenticator.IN_MINORITY,
+                            new RawBody("application/json", Bytes.utf8("\"minority\"")),
+                        Authenticator.TOO_FEW_DISKS,
+                            new RawBody("application/json", Bytes.utf8("\"waiting\"")))),
                 request -> PendingResponse.reading(completedFuture("all"))),
             new HttpRoute(
                 "GET", "/{topic}", access, request -> PendingResponse.reading(completedFuture(""))),

@@ -25,6 +25,7 @@ final class HedgedRequest<R> {
       List.of(
           Authenticator.NOT_KNOWN_YET,
           Authenticator.IN_MINORITY,
+          Authenticator.TOO_FEW_DISKS,
           Authenticator.OUT_OF_TOUCH,
           Authenticator.SUSPENDED);
 

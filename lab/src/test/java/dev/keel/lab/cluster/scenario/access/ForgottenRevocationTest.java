@@ -74,6 +74,20 @@ class ForgottenRevocationTest {
   }
 
   @Test
+  void anOperatorWhoseTokenIsInDoubtIsToldToUseTheBootstrapToken() {
+    SecuredCluster secured = new SecuredCluster(3);
+    SimCluster cluster = secured.cluster;
+    String token = secured.create("ops", "admin:cluster");
+    cluster.runFor(SecuredCluster.SPREAD);
+    cluster.brokers().forEach(broker -> broker.machine().cutPower());
+    cluster.brokers().subList(0, 2).forEach(SimBroker::start);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.awaitFailure(secured.clientWith(token).clusterAdmin().view()).message())
+        .contains("use the bootstrap token");
+  }
+
+  @Test
   void aKillOfOneOfTheLastTwoBrokersLeavesTokensWorking() {
     SecuredCluster secured = new SecuredCluster(3);
     String valid = secured.create("new", "describe:cluster");
