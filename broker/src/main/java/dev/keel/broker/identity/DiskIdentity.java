@@ -9,6 +9,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Era;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.cluster.MemberState;
+import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.runtime.Disk;
 import java.util.List;
@@ -36,10 +37,15 @@ public record DiskIdentity(
     @Nullable Era promised,
     List<MemberState> initializers) {
   /** It stands for the whole directory, so it also rises if a Raft entry changes its meaning. */
-  public static final int FORMAT_VERSION = 5;
+  public static final int FORMAT_VERSION = 6;
+
+  private static final int FIRST_RELEASED_VERSION = 5;
 
   static final SingleRecordFile<DiskIdentity> FILE =
-      new SingleRecordFile<>("identity", FORMAT_VERSION, Codec.of(DiskIdentity.class));
+      new SingleRecordFile<>(
+          "identity",
+          new VersionRange(FIRST_RELEASED_VERSION, FORMAT_VERSION),
+          Codec.of(DiskIdentity.class));
 
   private static final int ANNOUNCED_BOOTS = 4;
 

@@ -1,6 +1,7 @@
 package dev.keel.broker.identity;
 
 import dev.keel.common.Bytes;
+import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
@@ -11,9 +12,17 @@ import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 
-/** A file that holds one record, behind a checksum and a version, and is written whole. */
-record SingleRecordFile<T>(String name, int version, Codec<T> codec) {
+/**
+ * A file that holds one record, behind a checksum and a version, and is written whole.
+ *
+ * @param versions those that are read. The highest is written
+ */
+record SingleRecordFile<T>(String name, VersionRange versions, Codec<T> codec) {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  SingleRecordFile(String name, int version, Codec<T> codec) {
+    this(name, new VersionRange(version, version), codec);
+  }
 
   /**
    * The record, or none if there is no such file.
@@ -69,7 +78,7 @@ record SingleRecordFile<T>(String name, int version, Codec<T> codec) {
   private Bytes encode(T value) {
     Bytes body = codec.encode(value);
     ByteBuffer file = ByteBuffer.allocate(HEADER_BYTES + body.length());
-    file.putInt(0).putInt(version).put(body.buffer());
+    file.putInt(0).putInt(versions.highest()).put(body.buffer());
     file.putInt(0, checksum(Bytes.wrap(file.array())));
     return Bytes.wrap(file.array());
   }
@@ -80,8 +89,8 @@ record SingleRecordFile<T>(String name, int version, Codec<T> codec) {
       throw new DamageException(name, "is damaged");
     }
     int found = header.getInt();
-    if (found != version) {
-      throw new UnknownFormatException(name, found, version);
+    if (!versions.contains(found)) {
+      throw new UnknownFormatException(name, found, versions);
     }
     return UnknownFormatException.whileDecoding(
         name, () -> codec.decode(file.slice(HEADER_BYTES, file.length() - HEADER_BYTES)));

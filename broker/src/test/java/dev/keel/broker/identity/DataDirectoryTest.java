@@ -136,6 +136,16 @@ class DataDirectoryTest {
     }
   }
 
+  @Test
+  void aStartClosesADirectoryOfVersion5ToTheBuildThatWroteIt() {
+    var released = new SingleRecordFile<>("identity", 5, Codec.of(DiskIdentity.class));
+    DiskIdentity identity = start(0);
+    released.replace(disk, identity);
+
+    assertThat(start(0).disk()).isEqualTo(identity.disk());
+    assertThatThrownBy(() -> released.read(disk)).isInstanceOf(UnknownFormatException.class);
+  }
+
   /** The Raft logs of version 4 would be replayed wrongly. */
   @ParameterizedTest
   @ValueSource(ints = {4, DiskIdentity.FORMAT_VERSION + 1})

@@ -6,7 +6,7 @@ public record VersionRange(int lowest, int highest) {
    * Of the messages on a connection. Adding a request, a field or an error code needs no new
    * version.
    */
-  public static final VersionRange PROTOCOL = new VersionRange(1, 1);
+  public static final VersionRange PROTOCOL = new VersionRange(2, 2);
 
   /** Of what brokers may write for each other to read: see {@link ClusterMap#featureLevel}. */
   public static final VersionRange FEATURE_LEVELS = new VersionRange(1, 1);

@@ -8,6 +8,7 @@ import dev.keel.protocol.cluster.ClusterLineage;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
 import dev.keel.runtime.Loop;
@@ -196,6 +197,11 @@ public final class ConnectionPool {
   public boolean mayAnswer(Address address) {
     PeerConnection connection = byAddress.get(address);
     return connection != null && connection.hasSocket();
+  }
+
+  /** Why calls to the address fail, if its broker shares no protocol version with this build. */
+  public Optional<Failure> versionMismatchAt(Address address) {
+    return Optional.ofNullable(byAddress.get(address)).flatMap(PeerConnection::versionMismatch);
   }
 
   /** The padding for a probe of that address, which {@link MtuProbe} rations. */

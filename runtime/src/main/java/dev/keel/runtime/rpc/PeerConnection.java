@@ -352,10 +352,14 @@ final class PeerConnection implements Connection.Handler {
     switch (frame) {
       case Frame.Welcome welcome -> {
         VersionRange versions = welcome.versions();
+        boolean isNews = !versions.equals(foreignVersions);
         foreignVersions = versions.overlaps(VersionRange.PROTOCOL) ? null : versions;
         if (foreignVersions == null) {
           welcomed(welcome);
         } else {
+          if (isNews && shared.self() != null) {
+            LOG.warn("{}", unreachable().message());
+          }
           fail();
         }
       }
@@ -533,15 +537,21 @@ final class PeerConnection implements Connection.Handler {
     }
   }
 
+  /** It is transient, since other brokers may be of another build, and this one may be upgraded. */
+  Optional<Failure> versionMismatch() {
+    return Optional.ofNullable(foreignVersions)
+        .map(
+            versions ->
+                Failure.refused(
+                    ErrorCode.UNAVAILABLE,
+                    "This build speaks protocol version %s, and %s speaks %s: upgrade the older."
+                        .formatted(VersionRange.PROTOCOL, this, versions)));
+  }
+
   private Failure unreachable() {
-    if (foreignVersions != null) {
-      // It is transient, since other brokers may be of another build, and this one may be upgraded.
-      return Failure.refused(
-          ErrorCode.UNAVAILABLE,
-          "This build speaks protocol version %s, and %s speaks %s: upgrade the older."
-              .formatted(VersionRange.PROTOCOL, this, foreignVersions));
-    }
-    return Failure.refused(ErrorCode.UNAVAILABLE, "No answer comes from " + this + ".");
+    return versionMismatch()
+        .orElseGet(
+            () -> Failure.refused(ErrorCode.UNAVAILABLE, "No answer comes from " + this + "."));
   }
 
   @Override

@@ -64,6 +64,15 @@ public final class ServerConnection implements Connection.Handler {
           ErrorCode.UNAVAILABLE,
           "The two brokers have different bootstrap tokens, or only one has any: give every broker the same --bootstrap-token-file, and restart those that had another.");
 
+  /**
+   * Version 1 logs a refusal of its greeting, but takes a welcome of another version for silence.
+   */
+  private static final Failure FIRST_PROTOCOL =
+      Failure.refused(
+          ErrorCode.UNSUPPORTED,
+          "That broker speaks protocol version %s, and this program speaks 1: upgrade this program."
+              .formatted(VersionRange.PROTOCOL));
+
   private final Loop loop;
   private final Connection connection;
   private final DiskId self;
@@ -271,6 +280,8 @@ public final class ServerConnection implements Connection.Handler {
   private void onHello(Frame.Hello first) {
     if (first.from() != null && connection.lacksBrokerCertificate()) {
       reject("a broker's greeting without a broker's certificate");
+    } else if (first.versions().highest() == 1) {
+      send(Frame.CODEC.encode(new Frame.Refusal(0, FIRST_PROTOCOL)));
     } else if (!first.versions().overlaps(VersionRange.PROTOCOL)) {
       // The caller closes the connection, once it has read why. Any call of its own closes it too.
       send(Frame.CODEC.encode(new Frame.Welcome()));

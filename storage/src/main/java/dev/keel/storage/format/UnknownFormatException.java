@@ -11,11 +11,11 @@ import java.util.function.Supplier;
  */
 public final class UnknownFormatException extends UncheckedIOException {
   public UnknownFormatException(String file, int found, int expected) {
-    this(
-        "The file " + file + " in the data directory",
-        "format version",
-        found,
-        new VersionRange(expected, expected));
+    this(file, found, new VersionRange(expected, expected));
+  }
+
+  public UnknownFormatException(String file, int found, VersionRange supported) {
+    this("The file " + file + " in the data directory", "format version", found, supported);
   }
 
   public UnknownFormatException(String subject, String kind, int found, VersionRange supported) {

@@ -364,6 +364,8 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
                 session
                     .loop()
                     .schedule(FIRST_CONTACT_PAUSE, () -> retryFirstContact(pass, deadline, done));
+              } else if (failure.equals(nobodyAnswers())) {
+                done.fail(versionMismatch().orElse(failure));
               } else {
                 done.fail(failure);
               }
@@ -433,6 +435,12 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
     return Failure.refused(
         ErrorCode.WRONG_CLUSTER,
         "A broker at " + seedList() + " now belongs to another cluster: connect afresh.");
+  }
+
+  private Optional<Failure> versionMismatch() {
+    return seeds.stream()
+        .flatMap(seed -> session.connections().versionMismatchAt(seed).stream())
+        .findFirst();
   }
 
   private Failure nobodyAnswers() {

@@ -118,6 +118,31 @@ class LaterBuildTest {
         .contains("speaks protocol version " + VersionRange.PROTOCOL, "speaks 8 to 9");
   }
 
+  @Test
+  void aClientNamesBothVersionsIfItsSeedHasNoneInCommon() {
+    connectToLaterBroker(new VersionRange(8, 9));
+
+    Failure failure =
+        cluster.awaitFailure(cluster.newClient(List.of(ADDRESS)).keel().clusterAdmin().view());
+
+    assertThat(failure.message()).contains("speaks 8 to 9");
+  }
+
+  /** Its Raft messages and its replies to fences mean something else. */
+  @Test
+  void aBrokerOfTheFirstProtocolIsTurnedAwayInWordsThatItLogs() {
+    List<Frame> replies =
+        sendToBroker(
+            Frame.CODEC.encode(new Frame.Hello(DISK, null, new VersionRange(1, 1), null)),
+            Frame.CODEC.encode(new Frame.Call(1, new ClusterRequest.View())));
+
+    assertThat(replies)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            Frame.Refusal.class,
+            refusal -> assertThat(refusal.failure().message()).contains("protocol version"));
+  }
+
   private List<Frame> sendToBroker(Bytes... frames) {
     List<Frame> replies = new ArrayList<>();
     client
@@ -158,8 +183,8 @@ class LaterBuildTest {
                 }
               });
         };
-    host.network()
-        .listen(ADDRESS, Map.of(Plane.DATA, new Network.Acceptor(host.newLoop("server"), accept)));
+    var acceptor = new Network.Acceptor(host.newLoop("server"), accept);
+    host.network().listen(ADDRESS, Map.of(Plane.DATA, acceptor, Plane.CLIENTS, acceptor));
     return new ConnectionPool(
         client.loop(), client.network(), Plane.DATA, null, disk -> Optional.of(ADDRESS));
   }
