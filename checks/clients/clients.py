@@ -4,6 +4,7 @@ import subprocess
 import sys
 import time
 
+import history
 import rig
 
 TOPIC = "arrivals"
@@ -21,7 +22,7 @@ PORTS = {"java": rig.NATIVE, "python": rig.GRPC, "node": rig.GRPC, "http": rig.H
 
 class Clients:
     def __init__(self, cluster):
-        self.cluster, self.roles, self.processes = cluster, {}, {}
+        self.cluster, self.roles, self.processes, self.launched = cluster, {}, {}, {}
 
     def launch(self, name, role, topic=TOPIC, token=None):
         cluster, kind = self.cluster, role.partition("_")[0]
@@ -40,6 +41,7 @@ class Clients:
 
     def run(self, name, role, command, token):
         self.cluster.add_place(name)
+        self.launched[name] = time.monotonic()
         with open(self.log(name), "w") as log, open(self.log(name).with_suffix(".err"), "w") as errors:
             self.roles[name], self.processes[name] = role, self.cluster.spawn(
                 self.cluster.enter(name) + command, stdin=subprocess.PIPE, stdout=log, stderr=errors, bufsize=0,
@@ -54,6 +56,10 @@ class Clients:
 
     def log(self, name):
         return self.cluster.dir / f"{name}.events"
+
+    def histories(self, kind: str = "") -> dict[str, tuple[str, list]]:
+        """Each client's role and events so far."""
+        return {name: (role, history.load(self.log(name))) for name, role in self.roles.items() if role.endswith(kind)}
 
     def running(self, prefix=""):
         return [name for name, process in self.processes.items() if name.startswith(prefix) and process.poll() is None]

@@ -25,7 +25,14 @@ class Disasters:
                 self.cluster.launch(broker)
             self.await_clean("an outage")
 
-    def restore(self, _, seconds):
+    def declared_restore(self, turn: int, seconds: float) -> None:
+        before = self.cluster.http(0, "GET", "/v1/cluster")["id"]
+        self.restore(turn, seconds, declared_as=f"restore-{len(self.faults)}")
+        ids = {self.cluster.http(broker, "GET", "/v1/cluster")["id"] for broker in range(self.cluster.size)}
+        if len(ids) != 1 or before in ids:
+            self.complaints.append(f"A declared restore changed the cluster's id from {before} to {ids}.")
+
+    def restore(self, _, seconds, declared_as=None):
         """All brokers are stopped and copied, run on, and are then put back."""
         cluster, brokers = self.cluster, range(self.cluster.size)
         with self.disturbing():
@@ -43,6 +50,8 @@ class Disasters:
                 shutil.rmtree(cluster.data(broker))
                 cluster.data(f"copy{broker}").rename(cluster.data(broker))
                 cluster.lose_memory(broker)
+                if declared_as:
+                    rig.sh(cluster.checkout / "bin/keel", "restore", "--data", cluster.data(broker), "--name", declared_as)
                 cluster.launch(broker)
             self.await_clean("a restore")
             self.facts.setbacks.append((backup, time.monotonic()))
