@@ -48,13 +48,23 @@ class SessionTimeoutTest {
     "6900, 8",
     "9500, 8",
     "2900, 7",
-    "900, 8",
+    "950, 8",
     "900, 7",
     "900, 6",
     "10000, 8"
   })
   @Reaches(Mark.COORDINATOR_INHERITS_A_SILENCE)
   void aPausedCoordinatorDoesNotGiveADeadMemberItsTimeoutAgain(int afterMillis, int pauseSeconds) {
+    assertExpiresDespiteAPause(afterMillis, pauseSeconds);
+  }
+
+  /** The pause begins just before the silence would be recorded, so the successor inherits none. */
+  @Test
+  void norDoesOneThatHadNotYetRecordedTheSilence() {
+    assertExpiresDespiteAPause(900, 8);
+  }
+
+  private void assertExpiresDespiteAPause(int afterMillis, int pauseSeconds) {
     SimBroker coordinator = cluster.coordinatorOf("billing");
     cluster.runFor(Duration.ofMillis(afterMillis));
     cluster.pause(coordinator, Duration.ofSeconds(pauseSeconds));
