@@ -37,20 +37,29 @@ class SealOnFullDisksTest {
   }
 
   /** A follower may have acknowledged the batch, and been restored from before it. */
-  @ParameterizedTest(name = "seed {0}, deleted: {1}")
+  @ParameterizedTest(name = "seed {0}, a follower behind: {1}")
   @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
-  void afterAPowerCutTheSealWaitsForRoomOrADeletion(long seed, boolean deleted) {
+  void afterAPowerCutTheSealWaitsForRoom(long seed, boolean behind) {
     SimCluster cluster = new SimCluster(seed);
-    leaveABatchOnTheWriterAlone(cluster, false, Machine::cutPower);
+    leaveABatchOnTheWriterAlone(cluster, behind, Machine::cutPower);
     assertThat(cluster.describe(TOPIC).sealedSegments()).isZero();
 
-    if (deleted) {
-      cluster.await(cluster.admin().deleteTopic(TOPIC));
-    } else {
-      cluster.brokers().forEach(broker -> broker.machine().drive().removeLimit());
-      cluster.runFor(Duration.ofSeconds(10));
-      assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).hasSize(3).startsWith("a1", "a2");
-    }
+    cluster.brokers().forEach(broker -> broker.machine().drive().removeLimit());
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).hasSize(3).startsWith("a1", "a2");
+    assertThat(cluster.awaitStatus(ClusterStatus::isServing).orphanedTails()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "seed {0}, a follower behind: {1}")
+  @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+  void butADeletionDoesNot(long seed, boolean behind) {
+    SimCluster cluster = new SimCluster(seed);
+    leaveABatchOnTheWriterAlone(cluster, behind, Machine::cutPower);
+
+    cluster.await(cluster.admin().deleteTopic(TOPIC));
+
+    assertThat(cluster.await(cluster.admin().listTopics())).isEmpty();
   }
 
   private static void leaveABatchOnTheWriterAlone(
@@ -90,6 +99,16 @@ class SealOnFullDisksTest {
   @ValueSource(longs = {1, 2, 3})
   @Reaches(Mark.SEAL_IS_RETRIED)
   void withOneReplicaAwayTheSealWaitsAndCutsNothingOff(long seed) {
+    assertNothingIsCutOff(seed, Machine::kill);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void norDoesItAfterAPowerCut(long seed) {
+    assertNothingIsCutOff(seed, Machine::cutPower);
+  }
+
+  private static void assertNothingIsCutOff(long seed, Consumer<Machine> stop) {
     SimCluster cluster = new SimCluster(seed);
     cluster.createTopic(TOPIC);
     SimBroker writer = cluster.writerOf(TOPIC);
@@ -99,7 +118,7 @@ class SealOnFullDisksTest {
     full.machine().kill();
     String large = "a" + Incompressible.text(300_000);
     cluster.publish(TOPIC, large);
-    cluster.brokers().forEach(broker -> broker.machine().kill());
+    cluster.brokers().forEach(broker -> stop.accept(broker.machine()));
 
     full.machine().drive().limitTo(full.machine().drive().usedBytes());
     full.start();
