@@ -1,5 +1,6 @@
 package dev.keel.lab.cluster.scenario.disks;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.GroupConsumer;
@@ -16,7 +17,10 @@ import dev.keel.common.Cursor;
 import dev.keel.common.ErrorCode;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.wire.TopicRequest.MeasureLag;
 import dev.keel.simulator.Drive;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
@@ -69,6 +73,23 @@ class RestoredClusterCursorsTest {
                   .code())
           .isEqualTo(ErrorCode.INVALID_CURSOR);
     }
+  }
+
+  /** A group of an earlier release may have committed such a cursor. It is not said to be level. */
+  @Test
+  void noLagIsMeasuredFromIt() {
+    var topic = cluster.describe("arrivals");
+    var positions =
+        requireNonNull(DecodedCursor.of(readAll().cursor()).positions().get(topic.id()));
+    restore();
+    cluster.publish("arrivals", "a-new");
+
+    var measure = new MeasureLag(topic.name(), topic.id(), positions, new GroupName("billing"));
+
+    assertThat(
+            cluster.awaitFailure(
+                new RawClient(cluster).send(cluster.leaderFor("arrivals"), measure)))
+        .isEqualTo(DecodedCursor.TAKEN_BACK);
   }
 
   /** Each restart leaves a gap, which differs between the ranges. Some segments stay empty. */
