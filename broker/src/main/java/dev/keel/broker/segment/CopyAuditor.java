@@ -113,7 +113,7 @@ public final class CopyAuditor {
         last == null
             || (next.isServing(self)
                 && (!last.isServing(self) || next.wasGivenUpAfter(self, last.epoch())))
-            || (isOverdue() && next.ring().lastRecoveryEpoch() > last.epoch());
+            || ((isGivenUp || isOverdue()) && next.ring().lastRecoveryEpoch() > last.epoch());
     if ((isKnown || isGivenUp) && isDue) {
       beginPass();
     }
@@ -156,7 +156,9 @@ public final class CopyAuditor {
     if (passIncomplete || (isGivenUp && inFlight)) {
       beginPass();
     } else if (isGivenUp) {
-      release.await();
+      // A recovered vnode may have forgotten this disk's tails, until the next audit shows them.
+      int ended = pass;
+      release.await(() -> pass == ended);
     } else if (isOverdue() && passEpoch > 0) {
       lastAudit.advanceTo(passEpoch);
     }
