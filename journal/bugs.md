@@ -325,7 +325,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [323](bugs/323-recovery-puts-a-republished-tail-back.md) | A recovery with no survivor puts a republished tail back into its topic | fixed |
 | [324](bugs/324-java-2-0-stranded-by-a-dead-seed.md) | Kafka's Java producer 2.0 was stranded when its leader and its only seed were dead | fixed |
 | [326](bugs/326-recovery-believes-higher-taken-back-terms.md) | A recovery believes a history that was taken back, if that has the higher terms | fixed |
-| [327](bugs/327-kafkajs-mislabels-its-leader.md) | KafkaJS can mislabel its connection to the leader, and then fails every send | a limit of KafkaJS |
+| [327](bugs/327-kafkajs-mislabels-its-leader.md) | KafkaJS can mislabel its connection to the leader, and then fails every send | **open** after a change of listeners; otherwise a limit of KafkaJS |
 | [328](bugs/328-unmarked-copy-of-a-republished-tail.md) | A recovery puts a republished tail back, from a copy that no audit has marked | fixed |
 | [329](bugs/329-tunnel-hides-a-frozen-broker.md) | A tunnel's relay hid a frozen broker from a gateway | fixed |
 | [330](bugs/330-snapshot-of-a-broker-that-was-down.md) | A snapshot of a broker that was down takes the map of brokers that a restore missed | contained; the rest has no fix |

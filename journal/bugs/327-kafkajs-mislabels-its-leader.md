@@ -9,7 +9,7 @@
 - With two requests for metadata at once, of which the one at a seed loses its connection, it labels another connection than the one whose address it compared. That was the case above.
 - After a change of the roster, the former leader may be a seed. It [leaves itself out](316-kafkajs-stops-when-listeners-are-added.md) only on a connection that has carried records. If that is reset before the next refresh, or another listener is asked, a send in flight releases the wrong lock, and later ones fail with `KafkaJSLockTimeout`. This is from its code.
 
-**It does so against Kafka too,** so it is a limit of KafkaJS. In [the runs](../results/clients-beside-kafka/kafkajs.txt) of [317](317-kafkajs-sendbatch-stored-twice.md) with frequent refreshes, of 32 producers:
+**The first case arises against Kafka too,** so it is a limit of KafkaJS. In [the runs](../results/clients-beside-kafka/kafkajs.txt) of [317](317-kafkajs-sendbatch-stored-twice.md) with frequent refreshes, of 32 producers:
 
 | Brokers | Ever mislabelled a connection | 20 s after the last fault |
 |---|---|---|
@@ -17,10 +17,10 @@
 | Kafka 4.4, one leader | 2 | All went on |
 | Kafka 4.4, leaders as it chose | 19 | 16 failed their send, and one reported a send from which it had left topics out |
 
-The second case was not run against Kafka, where an address keeps its id. It has never been seen, and needs a reset at a change of the listeners.
+**The second case is Keel's own, and open:** at Kafka an address keeps its id. It has never been seen, and needs a reset at a change of the listeners.
 
 **Not built:** listing no seed would prevent both. But it would strand each producer with one address in `brokers`, and Kafka's Java producer 2.0, at the death of that one broker, which is far more common.
 
-**Test:** none, since the mislabelling lies within KafkaJS. `KafkaJsFailoverTest.aRequestWithoutItsRecordsIsNotAcknowledged` shows that it loses nothing.
+**Test:** `KafkaJsFailoverTest.norIfItsConnectionWasResetMeanwhile` is expected to fail, for the second case. `aRequestWithoutItsRecordsIsNotAcknowledged` shows that the first loses nothing.
 
 **Cost:** none, since nothing was changed.

@@ -8,6 +8,7 @@ import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.KafkaEndpoint;
+import dev.keel.simulator.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -137,6 +138,17 @@ class KafkaJsFailoverTest extends IdempotentProducerScenario {
 
     assertThat(askAt(first, List.of(TOPIC), true).controller().host())
         .isEqualTo(first.address().host());
+  }
+
+  /** Sends that wait for the lock still go to the former leader. */
+  @Test
+  @ExpectedToFail(bug = 327, with = "the seeds")
+  void norIfItsConnectionWasResetMeanwhile() {
+    SimBroker first = addListenersUntilTheLeaderIsASeed();
+
+    assertThat(seedsIn(askAt(first, List.of(TOPIC), false)))
+        .as("the seeds")
+        .doesNotContain(first.address().host());
   }
 
   /** The retry of a send to several leaders can leave a topic out. */
