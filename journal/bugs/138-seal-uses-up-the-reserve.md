@@ -13,3 +13,4 @@ So if the copies fail for space and all three replicas answer, `SegmentFencing` 
 **Test:** `SealOnFullDisksTest`.
 
 **Cost:** while one replica is away and another has no room for the missing records, the seal waits for either.
+It also waits for room if one of the two shorter copies is not admitted, as after a power cut, since that one may have acknowledged more. A deletion does not wait.
