@@ -237,7 +237,9 @@ public final class Membership {
     registration =
         new BrokerRegistration(members, mapStore, connections, gossipMessenger, onMustStop);
     handover = new ProofHandover(loop, tenure, members, rosterPeers, calls);
-    tenureStart = new TenureStart(loop, tenure, members, rosterPeers, handover);
+    tenureStart =
+        new TenureStart(
+            loop, tenure, members, rosterPeers, handover, givenUp, () -> declare(declared));
     rollbackCheck.whenPassed(tenureStart::beginCountdown);
     giveUp = new DiskGiveUp(givenUp, members, rosterPeers, calls);
     followGiveUps();
@@ -344,7 +346,8 @@ public final class Membership {
     // its work.
     members.declare(
         condition
-            .withDegraded(condition.degraded() || minorityDetector.inMinority())
+            .withDegraded(
+                condition.degraded() || minorityDetector.inMinority() || tenureStart.isOverdue())
             .withAwaited(awaited)
             .withUnsureOfRevocations(revocations.isPending()));
   }

@@ -113,6 +113,30 @@ class ContinuityProofTest {
     cluster.publish("arrivals", "a1");
   }
 
+  @ParameterizedTest(name = "the last holder returns: {0}")
+  @ValueSource(booleans = {true, false})
+  void withAnotherBrokerGoneAStartWaitsAMinuteForItsHolder(boolean returns) {
+    SimCluster five = new SimCluster(1, 5, cluster.storage());
+    List<SimBroker> four = five.brokers().subList(0, 4);
+    five.brokers().getLast().machine().cutPower();
+    for (SimBroker broker : four) {
+      broker.stop();
+      five.runUntil(() -> !broker.machine().isRunning());
+    }
+
+    List<SimBroker> started = four.subList(0, returns ? 4 : 3);
+    for (SimBroker broker : started) {
+      broker.start();
+      five.runFor(Duration.ofSeconds(40));
+    }
+    five.runUntil(() -> started.stream().allMatch(broker -> broker.node().view().isPresent()));
+
+    SimBroker owner = four.get(2);
+    ClusterView view = owner.node().view().orElseThrow();
+    Tenure tenure = view.tenureOf(view.map().brokerNamed(owner.id()).orElseThrow().disk());
+    assertThat(tenure.equals(Tenure.FIRST)).isEqualTo(returns);
+  }
+
   @Test
   void brokersThatStopTogetherEachKeepTheirOwnProof() {
     cluster.brokers().forEach(SimBroker::stop);
