@@ -84,6 +84,13 @@ public final class WriterBalancer {
 
   private void scan(ClusterFitness clusterFitness) {
     BrokerFitness bestWriter = clusterFitness.top();
+    // A record needs two disks, and useless rolls would use up the full ones' reserves.
+    boolean twoHaveRoom =
+        clusterFitness.disks().stream()
+                .map(clusterFitness::forNewWork)
+                .filter(BrokerFitness::acceptsAppends)
+                .count()
+            > 1;
     FollowerSelector followers = new FollowerSelector(clusterFitness);
     Map<Placement, List<DiskId>> toReplace = new HashMap<>();
 
@@ -92,7 +99,7 @@ public final class WriterBalancer {
     urgent.clear();
     for (Move move : movableSegments().toList()) {
       BrokerFitness writer = clusterFitness.ofWriter(move.placement());
-      if (writer.isWorseThan(bestWriter)) {
+      if (writer.isWorseThan(bestWriter) && (writer != BrokerFitness.FULL || twoHaveRoom)) {
         (writer.isReachable() ? urgent : background).add(move);
       } else if (move.topic().mayHaveLostSuccessorsOf(move.range())) {
         urgent.add(move);

@@ -35,6 +35,27 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FullDiskClusterTest {
   private static final String VALUE = "x" + Incompressible.text(1_999);
 
+  /** No segment could take a record there either, and each roll uses up the others' reserves. */
+  @Test
+  void noWriterIsMovedToTheOnlyBrokerThatHasRoom() {
+    var cluster = new SimCluster(1);
+    var before = cluster.createTopic("kept").ranges();
+    SimBroker writer = cluster.writerOf("kept");
+
+    fillToTheLastByte(cluster.othersThan(writer).getFirst());
+    cluster.runFor(Duration.ofSeconds(10));
+    fillToTheLastByte(writer);
+    cluster.awaitStatus(
+        status ->
+            status.view().liveness().values().stream()
+                    .filter(each -> each.condition().full())
+                    .count()
+                == 2);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.describe("kept").ranges()).isEqualTo(before);
+  }
+
   @Test
   void whenNoBrokerHasRoomProducersAreToldAndAllElseGoesOn() {
     var cluster = new SimCluster(1);
