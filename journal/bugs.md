@@ -211,7 +211,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [206](bugs/206-rolling-topic-has-no-latest.md) | A wide topic whose segments kept rolling had no `latest`, no lag and no deletion | fixed |
 | [207](bugs/207-one-refusal-costs-throughput.md) | After a refusal, disks that could not keep up stored up to a fifth less than they could | fixed |
 | [208](bugs/208-writer-with-a-slow-network.md) | A writer with a slow network kept its segments, and their records timed out | fixed |
-| [209](bugs/209-retention-size-frees-nothing-when-full.md) | On full disks, a shorter retention by size freed less than it could, and less than the documents said | **open** |
+| [209](bugs/209-retention-size-frees-nothing-when-full.md) | On full disks, a shorter retention by size freed less than it could, and less than the documents said | fixed |
 | [210](bugs/210-python-callback-exits.md) | A Python callback that called `sys.exit` made `flush` and `close` hang | fixed |
 | [211](bugs/211-poll-interval-adds-the-wait.md) | In Python and Node, a hung member kept its keys for its last poll's whole wait too | fixed |
 | [212](bugs/212-guessed-lag-called-exact.md) | A lag that was a guess was not marked as estimated | fixed |

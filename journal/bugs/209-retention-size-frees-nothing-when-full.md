@@ -9,16 +9,16 @@ And a topic within one segment has its newest bytes in that segment.
 
 **Fix:** a writer rolls when new settings make its segment too large, so the segments before it go. It asked for that roll only once, for 5 s, so a vnode that was away for longer never made it. Now it asks until it is answered.
 
-**Open:** the second cause, which is that of the eight topics. Only whole segments are deleted, and that segment holds the bytes that the retention promises to keep.
-Three ways to trim a segment's start were traced through the code. None was built:
+For the second cause, a sealed segment's start can now rise. Raising only the floor would hide records and free no byte, and rolling again cannot help.
 
-- Raising only the floor would pass the test, but hide records and free no byte.
-- Rolling again cannot help, since the newest bytes are in the segment that has been sealed.
-- Dropping the start of each copy would free space. But a copy's end alone says what it holds (the first invariant), and fills, repairs and a vnode's recovery all rely on that. It needs a new change in the journal and the catalog,
-  a new replica task, and a floor at a batch that a replica finds by its bytes. A mistake in any of them deletes records that must be kept, which is worse than keeping too many.
+- The leader reads the segment backward to the first batch that must stay, so the promise rests on no estimate. One entry raises the segment's start and the floor.
+- The replicas get the task that completes a copy, which already names its start. A copy that begins earlier is trimmed, by a new change in the journal. Blocks that end before a copy's start are dead.
+- A vnode's recovery takes the highest start among the copies, and raises the floor to it.
 
-The guide and the status name the remedies that work there, which are a retention by age and a deletion.
+A topic is trimmed only while it exceeds what the documents allow, so segments that were rolled for their retention are not read.
 
-**Test:** `SizeRetentionTest.aShorterRetentionCountsTheActiveSegmentThoughTheDisksTakeNoAppend` and `theRollForAShorterRetentionIsAskedForAgainIfTheVnodeWasAway`. `aShorterRetentionFreesPartOfATopicThatIsOneSegment` is expected to fail.
+Two limits remain. Nothing orders the records of different ranges, so each range keeps the whole size. And if an operator gives up the entries of both the lower retention and the trim, readers of the dropped part wait until the retention is lowered again.
 
-**Cost:** a change of settings may roll each range once. While a vnode is away, each of its segments that is due for a roll keeps one request waiting.
+**Test:** `SizeRetentionTest`, `TrimmedSegmentTest`, and `RetentionAfterRecoveryTest.aTrimmedSegmentIsReadFromItsNewStartAndHidesNoGap`.
+
+**Cost:** a change of settings may roll each range once. While a vnode is away, each of its segments that is due for a roll keeps one request waiting. A trim reads what stays of its segment, at the rate of repairs.

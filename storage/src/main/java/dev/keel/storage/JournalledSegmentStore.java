@@ -123,6 +123,16 @@ final class JournalledSegmentStore implements SegmentStore {
   }
 
   @Override
+  public void trim(SegmentId segment, long start) {
+    applyAndJournal(new SegmentChange.Trim(segment, start));
+  }
+
+  @Override
+  public long start(SegmentId segment) {
+    return localSegments.copy(segment).start();
+  }
+
+  @Override
   public void delete(SegmentId segment) {
     applyAndJournal(new SegmentChange.Advance(segment, CopyState.DELETED));
   }

@@ -103,6 +103,15 @@ public interface SegmentStore {
    */
   void markComplete(SegmentId segment);
 
+  /**
+   * Drops a sealed segment's records before {@code start}, where one of its batches must begin. A
+   * copy that ends before that then ends there. The space comes back in the background.
+   */
+  void trim(SegmentId segment, long start);
+
+  /** Where the copy begins, or 0 if it has never had a record. */
+  long start(SegmentId segment);
+
   /** Fences a segment and deletes its copy. The space comes back in the background. */
   void delete(SegmentId segment);
 

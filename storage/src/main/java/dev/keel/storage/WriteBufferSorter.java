@@ -227,7 +227,8 @@ final class WriteBufferSorter {
     while (appliedEnd < end) {
       ByteBuffer in = ChangeFormat.view(writeBuffer, appliedEnd, end);
       SegmentChange change = ChangeFormat.get(in);
-      catalog.apply(change, compactor::onDead);
+      catalog.apply(
+          change, change instanceof SegmentChange.Trim ? compactor::onTrimmed : compactor::onDead);
       if (change instanceof SegmentChange.Append append) {
         unsortedBatches.add(catalog.copy(append.segment()).current(), append, appliedEnd);
       }

@@ -118,6 +118,8 @@ final class CopyFetcher {
       done.fail(DISK_FULL);
       return;
     }
+    // An earlier fill may have begun the copy below a start that retention has raised since.
+    store.trim(target.segment(), target.start());
     extend(target.segment(), target.start(), chunk.batches(), chunk.descriptor());
     if (localEnd(target) > from) {
       done.ok(chunk.batches());

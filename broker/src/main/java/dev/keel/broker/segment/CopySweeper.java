@@ -110,7 +110,8 @@ public final class CopySweeper {
                 intact,
                 store.damagedEnd(segment).orElse(intact.end()),
                 unfenced,
-                lastFollowers));
+                lastFollowers,
+                store.start(segment)));
         bytes += stored.length() + (long) BYTES_PER_PRODUCER * intact.lastSequences().size();
       }
       if (bytes >= BYTES_PER_PAGE) {

@@ -158,6 +158,7 @@ public final class ReplicaRequestHandler {
     beyondRepair.remove(request.id());
     fence(request.id());
     deletionCheck.onWanted(request.id());
+    store.trim(request.id(), request.start());
     backfill.fill(
         new CopyFetcher.Target(request.id(), request.start(), request.end(), request.replicas()),
         done.delegateFailure(

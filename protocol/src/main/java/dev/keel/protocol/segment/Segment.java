@@ -5,7 +5,8 @@ import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 
 /**
- * A segment's metadata. Only its followers can change, and only until a seal begins.
+ * A segment's metadata. Only its followers can change, and only until a seal begins. After the
+ * seal, retention may raise its start.
  *
  * @param start its first position, which is the highest end among the segments that it follows
  */
@@ -29,6 +30,10 @@ public record Segment(SegmentId id, KeyRange keys, long start, Placement placeme
       records += share * Math.max(0, end - Math.max(step.value(), start));
     }
     return records;
+  }
+
+  public Segment startingAt(long position) {
+    return new Segment(id, keys, position, placement);
   }
 
   public Segment placedOn(Placement other) {

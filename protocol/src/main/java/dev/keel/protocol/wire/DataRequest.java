@@ -189,7 +189,7 @@ public sealed interface DataRequest<R> extends Request<R> {
 
   /**
    * A {@link FillCopy} up to the committed end, after which the replica can forget the producers. A
-   * copy that is longer is kept as it is.
+   * copy that is longer keeps its end, and one that begins before {@code start} is trimmed.
    */
   @Tag(109)
   record CompleteCopy(SegmentId id, long start, long end, List<DiskId> replicas)
@@ -364,13 +364,15 @@ public sealed interface DataRequest<R> extends Request<R> {
      * @param held how far it reaches with any damaged version
      * @param unfenced whether this request is the first to fence it
      * @param lastFollowers if this broker wrote the segment until the recovery, its followers then
+     * @param start beyond the start in the descriptor if retention has trimmed it
      */
     public record Copy(
         SegmentDescriptor descriptor,
         CopySummary intact,
         long held,
         boolean unfenced,
-        List<DiskId> lastFollowers) {}
+        List<DiskId> lastFollowers,
+        long start) {}
 
     /**
      * The page.

@@ -9,6 +9,7 @@ import dev.keel.storage.format.CopyVersionId;
 import dev.keel.storage.format.Varint;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The positions and sizes of one version of a segment copy. A copy gets a second version only when
@@ -120,6 +121,19 @@ public final class CopyVersion {
     lastTimestampMillis = batch.timestampMillis();
     lastAppend = appendNumber;
     lastAppendBytes = counter.bytes();
+  }
+
+  boolean hasRecordBefore(long position) {
+    return !isEmpty() && start < position;
+  }
+
+  /** One that ends before {@code position} becomes empty there. Its sizes become upper bounds. */
+  void trim(long position, Consumer<CopyVersion> onDead) {
+    if (hasRecordBefore(position)) {
+      onDead.accept(this);
+      start = position;
+      end = Math.max(end, position);
+    }
   }
 
   void put(ChunkWriter out) {

@@ -126,6 +126,11 @@ public final class SegmentCatalog {
     return copy(versionId.segment()).has(versionId.number());
   }
 
+  /** The same of its records before {@code end}, which a trim may have dropped. */
+  public boolean isLiveBefore(CopyVersionId versionId, long end) {
+    return copy(versionId.segment()).hasBefore(versionId.number(), end);
+  }
+
   /** The live versions that may have records in an unreadable span. */
   public List<CopyVersionId> versionsTouchedBy(UnreadableSpan unreadableSpan) {
     Set<CopyVersionId> touched = new TreeSet<>();
@@ -155,7 +160,10 @@ public final class SegmentCatalog {
     return applyToRecent(change, dead -> {});
   }
 
-  /** Does the same, and calls {@code onDead} with each version that the change makes garbage. */
+  /**
+   * Does the same, and calls {@code onDead} with each version that the change makes garbage, whole
+   * or in part.
+   */
   public void apply(SegmentChange change, Consumer<CopyVersion> onDead) {
     if (change instanceof SegmentChange.DeleteBelow(var below)) {
       files()
@@ -186,6 +194,7 @@ public final class SegmentCatalog {
       case SegmentChange.Advance(var segment, var copyState) -> advance(segment, copyState, onDead);
       case SegmentChange.Describe(var segment, var descriptor) -> describe(segment, descriptor);
       case SegmentChange.Damaged(var segment) -> startNewVersion(segment, onDead);
+      case SegmentChange.Trim(var segment, long start) -> trim(segment, start, onDead);
       case SegmentChange.DeleteBelow(var lowestKept) -> deleteBelow(lowestKept, onDead);
       case SegmentChange.Undelete(var firstUnfenced) -> undelete(firstUnfenced);
     };
@@ -234,6 +243,14 @@ public final class SegmentCatalog {
   private boolean startNewVersion(SegmentId segment, Consumer<CopyVersion> onDead) {
     check(!copy(segment).current().isEmpty(), "only a copy that has records can be damaged");
     recentCopy(segment).startNewVersion(onDead);
+    return true;
+  }
+
+  private boolean trim(SegmentId segment, long start, Consumer<CopyVersion> onDead) {
+    if (copy(segment).versions().noneMatch(version -> version.hasRecordBefore(start))) {
+      return false;
+    }
+    recentCopy(segment).trim(start, onDead);
     return true;
   }
 

@@ -94,6 +94,7 @@ public final class SegmentCopy {
         && copyState == finished.copyState
         && descriptor.equals(finished.descriptor)
         && current.number() == finished.current.number()
+        && current.start() == finished.current.start()
         && current.end() == finished.current.end();
   }
 
@@ -105,6 +106,27 @@ public final class SegmentCopy {
     return copyState != CopyState.DELETED
         && (current.number() == versionNumber
             || (damagedVersion != null && damagedVersion.number() == versionNumber));
+  }
+
+  /** Whether a version still has any record before {@code end}. */
+  boolean hasBefore(int versionNumber, long end) {
+    CopyVersion version =
+        damagedVersion != null && damagedVersion.number() == versionNumber
+            ? damagedVersion
+            : current;
+    return has(versionNumber) && version.start() < end;
+  }
+
+  /** The position of its first record, or 0 if it has never had one. */
+  public long start() {
+    return versions().mapToLong(CopyVersion::start).max().orElseThrow();
+  }
+
+  void trim(long start, Consumer<CopyVersion> onDead) {
+    versions().forEach(version -> version.trim(start, onDead));
+    if (damagedVersion != null && damagedVersion.isEmpty()) {
+      dropDamagedVersion(onDead);
+    }
   }
 
   void append(BatchHeader batch, AppendCounter counter, Consumer<CopyVersion> onDead) {

@@ -48,6 +48,7 @@ public final class ChangeEncoder {
       case SegmentChange.Damaged damaged -> {}
       case SegmentChange.DeleteBelow below -> deletes = true;
       case SegmentChange.Undelete undelete -> {}
+      case SegmentChange.Trim trim -> deletes = true;
     }
   }
 

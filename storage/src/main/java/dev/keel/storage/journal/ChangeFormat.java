@@ -15,6 +15,7 @@ public final class ChangeFormat {
   private static final byte DAMAGED = 5;
   private static final byte DESCRIBE = 6;
   private static final byte UNDELETE = 7;
+  private static final byte TRIM = 8;
 
   private ChangeFormat() {}
 
@@ -29,6 +30,7 @@ public final class ChangeFormat {
       case SegmentChange.Damaged damaged -> begin(out, DAMAGED, damaged.segment());
       case SegmentChange.DeleteBelow below -> begin(out, DELETE_BELOW, below.segment());
       case SegmentChange.Undelete undelete -> begin(out, UNDELETE, undelete.segment());
+      case SegmentChange.Trim trim -> begin(out, TRIM, trim.segment()).putLong(trim.start());
     }
   }
 
@@ -43,6 +45,7 @@ public final class ChangeFormat {
       case DAMAGED -> new SegmentChange.Damaged(segment);
       case DELETE_BELOW -> new SegmentChange.DeleteBelow(segment);
       case UNDELETE -> new SegmentChange.Undelete(segment);
+      case TRIM -> new SegmentChange.Trim(segment, in.getLong());
       default -> throw new IllegalStateException("No change has the tag " + tag);
     };
   }

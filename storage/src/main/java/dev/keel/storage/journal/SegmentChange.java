@@ -6,8 +6,8 @@ import dev.keel.storage.format.BatchHeader;
 
 /**
  * A change to this broker's segment copies: an append, a descriptor, a change of state, a report of
- * damage, a deletion, or its undoing. It is stored as a tag, the segment, and the fields of its
- * kind.
+ * damage, a trim, a deletion, or its undoing. It is stored as a tag, the segment, and the fields of
+ * its kind.
  */
 public sealed interface SegmentChange {
   int PREFIX_BYTES = Byte.BYTES + 2 * Long.BYTES;
@@ -40,6 +40,9 @@ public sealed interface SegmentChange {
 
   /** Marks a copy's current version damaged, and starts a new, empty one. */
   record Damaged(SegmentId segment) implements SegmentChange {}
+
+  /** Drops a copy's records before {@code start}, where a batch of the segment begins. */
+  record Trim(SegmentId segment, long start) implements SegmentChange {}
 
   /** Deletes the topic's segments that have lower numbers than this one. */
   record DeleteBelow(SegmentId segment) implements SegmentChange {}

@@ -63,7 +63,7 @@ final class Compaction {
         return true;
       }
       IndexEntry block = iterator.block();
-      boolean live = catalog.isLive(block.versionId());
+      boolean live = catalog.isLiveBefore(block.versionId(), block.end());
       if (inPlace && !(live && settings.isShort(block))) {
         // A dead block still takes space, so it stays in the index, where dead bytes are counted.
         output.addWritten(block);

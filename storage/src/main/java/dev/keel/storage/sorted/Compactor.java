@@ -37,6 +37,10 @@ public final class Compactor {
   private long largestFileBytes;
   private boolean wasTight;
   private long nextNumber;
+
+  /** A sort writes a live version whole, even if it has been trimmed since its appends. */
+  private long trimmedUpToAppend = CopyVersion.NO_APPEND;
+
   private @Nullable Compaction compaction;
 
   /**
@@ -124,11 +128,20 @@ public final class Compactor {
       SortedFile written = writer.finish(0, span, retainedFile).orElseThrow();
       SortedFile added = growing.map(file -> file.plus(written)).orElse(written);
       updateFileSet(added.span(), Optional.of(added));
+      if (trimmedUpToAppend >= span.first()) {
+        addDeadBytes(added, liveBytes);
+      }
       return Optional.of(added);
     } catch (DiskFullException e) {
       writer.abort();
       throw e;
     }
+  }
+
+  /** Some of the version's records have died. */
+  public void onTrimmed(CopyVersion version) {
+    trimmedUpToAppend = Math.max(trimmedUpToAppend, version.lastAppend());
+    onDead(version);
   }
 
   /** How a version is spread over the files of its extents is unknown, so each may hold it all. */
@@ -263,7 +276,8 @@ public final class Compactor {
     try (var opened = new SortedFileReader(disk::openUncached, file.number(), onDamage)) {
       for (SortedRun run : file.runs()) {
         for (var blocks = opened.blocks(run); blocks.hasBlock(); blocks.advance()) {
-          dead += catalog.isLive(blocks.block().versionId()) ? 0 : blocks.block().length();
+          IndexEntry block = blocks.block();
+          dead += catalog.isLiveBefore(block.versionId(), block.end()) ? 0 : block.length();
         }
       }
     }

@@ -164,8 +164,14 @@ final class SegmentChain {
   }
 
   private void chain(long number) {
-    sealOrder.begin(
-        requireNonNull(keys.get(number)), examine(number, followedByKnown.contains(number)));
+    List<Finding> result = new ArrayList<>(examine(number, followedByKnown.contains(number)));
+    SegmentCopies found = copies.segments().get(number);
+    SealedSegment sealed = known.get(number);
+    if (found != null
+        && found.keptFrom() > (sealed == null ? found.segment() : sealed.segment()).start()) {
+      result.add(new Finding.Trimmed(idOf(number), found.keptFrom()));
+    }
+    sealOrder.begin(requireNonNull(keys.get(number)), result);
   }
 
   private static List<Finding> asTails(SegmentCopies found) {

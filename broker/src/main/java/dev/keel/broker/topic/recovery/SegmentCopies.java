@@ -25,6 +25,7 @@ final class SegmentCopies {
   private final List<Copy> copies = new ArrayList<>(3);
 
   private SegmentDescriptor descriptor;
+  private long highestStart;
   private long sealedEnd;
   private long auditedEnd;
   private long tailFrom = Long.MAX_VALUE;
@@ -40,6 +41,7 @@ final class SegmentCopies {
       descriptor = copy.descriptor();
     }
     sealedEnd = Math.max(sealedEnd, copy.descriptor().sealedEnd());
+    highestStart = Math.max(highestStart, copy.start());
     TailMark tail = copy.descriptor().tail();
     long marked = tail == null ? Long.MAX_VALUE : Math.max(segment().start(), tail.from());
     tailFrom = Math.min(tailFrom, marked);
@@ -70,6 +72,11 @@ final class SegmentCopies {
 
   long number() {
     return segment().id().number();
+  }
+
+  /** A broker trims only on a committed entry, so the word of one is enough. */
+  long keptFrom() {
+    return Math.max(segment().start(), highestStart);
   }
 
   boolean hasRecords() {
@@ -132,7 +139,7 @@ final class SegmentCopies {
 
   /**
    * Some copy must be intact up to {@code end}. The producers are left empty if none has them, and
-   * the size is 0 if each has a tail.
+   * the size is 0 if each has a tail, or any is trimmed.
    */
   RecoveryStep.Finding.Sealed sealedAt(long end) {
     List<DiskId> holders = holders(copy -> true);
@@ -156,9 +163,9 @@ final class SegmentCopies {
             .orElseThrow();
     return new RecoveryStep.Finding.Sealed(
         SealedSegment.undated(
-            segment(),
+            segment().startingAt(Math.min(keptFrom(), end)),
             end,
-            nearest.end() == end ? nearest.bytes() : 0,
+            nearest.end() == end && keptFrom() == segment().start() ? nearest.bytes() : 0,
             nearest.lastTimestampMillis(),
             replicas),
         replicas.stream()

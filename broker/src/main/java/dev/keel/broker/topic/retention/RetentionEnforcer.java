@@ -38,6 +38,7 @@ public final class RetentionEnforcer {
   private final SegmentSealer sealer;
   private final LeaderUptime uptime;
   private final ExpiryQueue expiries;
+  private final SegmentTrimmer trimmer;
   private long lastRoundMillis = UNKNOWN_TIME;
   private boolean polling;
 
@@ -48,6 +49,7 @@ public final class RetentionEnforcer {
     this.opener = opener;
     this.sealer = sealer;
     this.expiries = new ExpiryQueue(context);
+    this.trimmer = new SegmentTrimmer(context);
   }
 
   public void resume(TopicRequest.ResumeRetention request, Callback<Done> done) {
@@ -60,6 +62,7 @@ public final class RetentionEnforcer {
   }
 
   public void runRound() {
+    trimmer.runRound();
     if (polling) {
       return;
     }

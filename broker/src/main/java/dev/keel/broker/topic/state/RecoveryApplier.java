@@ -7,6 +7,7 @@ import dev.keel.broker.topic.state.TopicCommand.AddReplicas;
 import dev.keel.common.Done;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
@@ -103,6 +104,7 @@ final class RecoveryApplier {
         var unused =
             topic.expire(List.of(), Floor.over(new SharedFloor(segment.keys(), segment.end())));
       }
+      case Finding.Trimmed(var segment, long start) -> trim(topic, segment, start);
       case Finding.Tail(var tail) -> topics.tails().put(tail);
     }
   }
@@ -127,6 +129,22 @@ final class RecoveryApplier {
     var unused = topics.producers().raiseFloors(topic, sealed.unknownNames());
     if (sealed.lastSequences().isEmpty()) {
       topic.producers().doubtSegment(segment.id().number(), segment.segment().keys());
+    }
+  }
+
+  private void trim(Topic topic, SegmentId id, long start) {
+    SealedSegment known = topics.sealed(id);
+    if (known == null) {
+      return;
+    }
+    KeyRange keys = known.segment().keys();
+    topic.producers().doubtSegment(id.number(), keys);
+    var unused =
+        topic.expire(List.of(), Floor.over(new SharedFloor(keys, Math.min(start, known.end()))));
+    if (start >= known.end()) {
+      forget(topic, id);
+    } else if (start >= known.segment().start()) {
+      editor.trim(known.trimmedTo(start));
     }
   }
 

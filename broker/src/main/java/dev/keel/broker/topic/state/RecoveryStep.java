@@ -86,6 +86,10 @@ public sealed interface RecoveryStep {
     @Tag(6)
     record Expired(Predecessor segment) implements Finding {}
 
+    /** Retention had deleted its records before {@code start}, and all before it. */
+    @Tag(8)
+    record Trimmed(SegmentId segment, long start) implements Finding {}
+
     @Tag(7)
     record Tail(PossibleTail tail) implements Finding {}
   }

@@ -77,12 +77,24 @@ public record SealedSegment(
   }
 
   /** Its size is estimated, and its last timestamp becomes an upper bound. */
-  SealedSegment cutAt(long newEnd) {
+  public SealedSegment cutAt(long newEnd) {
     double share = (double) (newEnd - segment.start()) / (end - segment.start());
     return new SealedSegment(
         segment,
         newEnd,
         (long) (bytes * share),
+        lastTimestampMillis,
+        sealedByMillis,
+        replicas,
+        sealedByUptimeMillis);
+  }
+
+  /** Without its records before {@code start}. Its size is estimated. */
+  SealedSegment trimmedTo(long start) {
+    return new SealedSegment(
+        segment.startingAt(start),
+        end,
+        bytes - cutAt(start).bytes,
         lastTimestampMillis,
         sealedByMillis,
         replicas,

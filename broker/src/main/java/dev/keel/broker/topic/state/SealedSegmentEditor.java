@@ -122,6 +122,12 @@ final class SealedSegmentEditor {
     return kept;
   }
 
+  /** The floor must be over what goes. A replica trims its copy as it completes it again. */
+  void trim(SealedSegment rest) {
+    editSealed(List.of(rest.id()), old -> rest);
+    replicaTasks.addForReplicas(rest, rest.completeCopy());
+  }
+
   Result<Done> date(TopicCommand.DateSegments date) {
     return editSealed(
         date.segments(),

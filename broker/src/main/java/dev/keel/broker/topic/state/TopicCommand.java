@@ -161,6 +161,13 @@ public sealed interface TopicCommand {
       List<SharedFloor> unread)
       implements TopicCommand {}
 
+  /**
+   * Raises a sealed segment's start, which leaves so many bytes. The {@code expiry} names no
+   * segment, and has the floor over the records before that start.
+   */
+  @Tag(209)
+  record Trim(Expire expiry, SegmentId segment, long start, long bytes) implements TopicCommand {}
+
   /** Has disks fetch and keep copies of those sealed segments that still exist. */
   @Tag(8)
   record AddReplicas(List<Addition> additions) implements TopicCommand {

@@ -279,6 +279,7 @@ public final class TopicStateMachine {
         yield editor.date(date);
       }
       case TopicCommand.Expire expire -> expire(expire);
+      case TopicCommand.Trim trim -> trim(trim);
       case TopicCommand.AddReplicas add -> editor.addReplicas(add);
       case TopicCommand.DiscardSurplus discard -> editor.discardSurplus(discard);
       case TopicCommand.RemoveReplica remove -> editor.removeReplica(remove);
@@ -570,6 +571,19 @@ public final class TopicStateMachine {
       topic.producers().noteReported(end.getKey().number(), end.getValue());
     }
     return producers.mark(report);
+  }
+
+  private Result<Done> trim(TopicCommand.Trim trim) {
+    SealedSegment whole = sealed(trim.segment());
+    if (whole == null || trim.start() <= whole.segment().start() || trim.start() >= whole.end()) {
+      return STALE_COMMAND;
+    }
+    return expire(trim.expiry())
+        .then(
+            floorRaised -> {
+              editor.trim(whole.trimmedTo(trim.start()).withBytes(trim.bytes()));
+              return APPLIED;
+            });
   }
 
   private static boolean areExactly(

@@ -361,7 +361,7 @@ class SegmentChainTest {
             term,
             null);
     for (int i = 0; i < ends.length; i++) {
-      var copy = new FenceTopic.Copy(descriptor, summary(ends[i]), ends[i], false, List.of());
+      var copy = new FenceTopic.Copy(descriptor, summary(ends[i]), ends[i], false, List.of(), 0);
       copies.add(DISKS.get(i), new FenceTopic.Copies(List.of(copy), List.of(), 0, null, false));
     }
   }
@@ -376,7 +376,7 @@ class SegmentChainTest {
     var descriptor =
         new SegmentDescriptor(NAME, TopicSettings.DEFAULT, 0, 1, segment, List.of(), false)
             .withTail(mark);
-    var copy = new FenceTopic.Copy(descriptor, summary(10), 10, false, List.of());
+    var copy = new FenceTopic.Copy(descriptor, summary(10), 10, false, List.of(), 0);
     copies.add(holder, new FenceTopic.Copies(List.of(copy), List.of(), 0, null, unaudited));
   }
 

@@ -3,6 +3,7 @@ package dev.keel.lab.cluster.scenario.recovery;
 import static dev.keel.common.TopicSettings.UNLIMITED;
 import static dev.keel.lab.cluster.scenario.recovery.DoomedVnode.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keel.client.ProducerOptions;
 import dev.keel.client.Start;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recovered vnode keeps what the lost one would have kept. */
@@ -61,6 +63,32 @@ class RetentionAfterRecoveryTest {
     assertThat(firstWords()).contains("newest");
     publishKilobytes(busy, 20);
     assertThat(firstWords()).doesNotContain("newest");
+  }
+
+  @ParameterizedTest(name = "with a survivor: {0}, which has the seal: {1}")
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void aTrimmedSegmentIsReadFromItsNewStartAndHidesNoGap(boolean survivor, boolean hasTheSeal) {
+    cluster.createTopic(TOPIC);
+    vnode.rollUntil(TOPIC, on -> !vnode.replicas().containsAll(on));
+    publishKilobytes("a", 5);
+    var early = cluster.read(TOPIC, Start.EARLIEST).cursor();
+    publishKilobytes("a", 45);
+    if (hasTheSeal) {
+      vnode.roll(TOPIC);
+    }
+    vnode.leaveSurvivorBehind();
+    cluster.await(cluster.admin().alterTopic(TOPIC, old -> old.withRetention(UNLIMITED, 10_000)));
+    cluster.runFor(Duration.ofSeconds(4));
+    List<String> kept = firstWords();
+
+    loseAndRecover(survivor);
+
+    assertThat(firstWords()).hasSize(10).isEqualTo(kept);
+    assertThatThrownBy(
+            () ->
+                cluster.await(
+                    cluster.await(cluster.client().read(TOPIC, Start.from(early))).poll(1, MINUTE)))
+        .hasMessageContaining("Retention has deleted");
   }
 
   @Test

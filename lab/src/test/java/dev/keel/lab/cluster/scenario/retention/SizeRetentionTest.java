@@ -11,7 +11,6 @@ import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.Frame;
-import dev.keel.simulator.testing.ExpectedToFail;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -109,7 +108,6 @@ class SizeRetentionTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 209, with = "records kept")
   void aShorterRetentionFreesPartOfATopicThatIsOneSegment() {
     cluster.createTopic(TOPIC);
     String padding = Incompressible.text(RECORD_BYTES);
