@@ -2,6 +2,7 @@ package dev.keel.lab.cluster.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.simulator.World;
@@ -63,6 +64,16 @@ class ExhaustedReserveTest {
       }
       cluster.runFor(Duration.ofSeconds(12));
     }
+    try (var reader = cluster.await(cluster.client().read(FullClusterCheck.LOAD, Start.EARLIEST))) {
+      assertThat(cluster.await(reader.poll(1, Duration.ofSeconds(5))).records())
+          .as("sealed records")
+          .isNotEmpty();
+    }
+    assertThat(
+            cluster
+                .awaitFailure(cluster.client().producer().send(FullClusterCheck.LOAD, "a", "a1"))
+                .message())
+        .contains("last space for deletions");
 
     cluster.await(cluster.admin().deleteTopic(FullClusterCheck.LOAD));
     cluster.runFor(Duration.ofSeconds(30));
