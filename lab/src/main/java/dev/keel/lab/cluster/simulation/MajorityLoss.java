@@ -103,6 +103,9 @@ final class MajorityLoss {
                             .allMatch(replicaSet -> replicaSet.move() == null))
             .view()
             .map();
+    if (2 * (map.serving().size() - 2) <= map.roster().size()) {
+      return false;
+    }
     Segment segment = cluster.describe(TOPIC).ranges().getFirst();
     List<DiskId> replicas = random.some(3, segment.placement().replicas());
     List<DiskId> lost = replicas.subList(0, 2);
