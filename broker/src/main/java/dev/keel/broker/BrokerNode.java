@@ -152,7 +152,6 @@ public final class BrokerNode {
                       accessList,
                       proof,
                       wrong -> supervisor.stop(wrong.message()),
-                      this::quarantine,
                       supervisor::restart);
               membership.declare(first);
               membership.onChange(

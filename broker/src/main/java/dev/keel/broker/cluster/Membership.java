@@ -158,8 +158,6 @@ public final class Membership {
    *
    * @param onMustStop is called if this broker cannot go on: its seeds are of another cluster, its
    *     disk or id is in use, a restore left it out, or its build lacks the cluster's feature level
-   * @param onRollback is called once if a peer has seen a flush watermark that the disk no longer
-   *     reaches
    * @param restart ends this boot, and begins another
    */
   public Membership(
@@ -171,7 +169,6 @@ public final class Membership {
       AccessListStore accessList,
       MajorityProof proof,
       Consumer<Failure> onMustStop,
-      Consumer<String> onRollback,
       Runnable restart) {
     this.restart = restart;
     this.tenure = localDisk.tenure();
@@ -205,7 +202,10 @@ public final class Membership {
             rosterPeers,
             witness,
             calls,
-            onRollback,
+            () -> {
+              watermarkTracker.noteRestoredAlone();
+              return localDisk.tenure().distrustProof(restart);
+            },
             onMustStop);
     gossipMessenger =
         new GossipMessenger(

@@ -48,6 +48,8 @@ public final class LocalTenure {
   private final Loop diskLoop;
   private Saved saved;
   private @Nullable Tenure current;
+  private boolean continued;
+  private boolean knownToBeBehind;
 
   /** Blocks, to read the last tenure. {@code diskLoop} may block too. */
   public LocalTenure(
@@ -78,8 +80,8 @@ public final class LocalTenure {
   /** Settles the tenure, by the proof that is now in the run directory. */
   public void settle(Consumer<Tenure> settled) {
     check(current == null, "a boot has one tenure");
-    Tenure tenure =
-        identity.isNew() || isUnbroken() ? saved.tenure() : saved.tenure().next(loop.random());
+    continued = identity.isNew() || (!knownToBeBehind && isUnbroken());
+    Tenure tenure = continued ? saved.tenure() : saved.tenure().next(loop.random());
     current = tenure;
     journal.watch(
         units -> proofs.put(proofOf(tenure, units)),
@@ -106,6 +108,19 @@ public final class LocalTenure {
     if (later.isAfter(saved.tenure())) {
       save(new Saved(later, null), done);
     }
+  }
+
+  /**
+   * A peer has seen this disk flush more, so any proof may have been put back with it.
+   *
+   * @return whether this boot has already gone by a proof, and will {@code restart} without it
+   */
+  public boolean distrustProof(Runnable restart) {
+    if (continued && !knownToBeBehind) {
+      yieldTo(saved.tenure().next(loop.random()), restart);
+    }
+    knownToBeBehind = true;
+    return continued;
   }
 
   private boolean isUnbroken() {

@@ -17,6 +17,7 @@ final class LoopWatermarkExchange implements WatermarkExchange {
   private final PeerWatermarks received = new PeerWatermarks();
 
   private @Nullable FlushWatermark own;
+  private boolean restoredAlone;
 
   LoopWatermarkExchange(DiskIdentity identity, LongSupplier journalUnits) {
     this.identity = identity;
@@ -44,6 +45,15 @@ final class LoopWatermarkExchange implements WatermarkExchange {
   @Override
   public List<FlushWatermark> earlier() {
     return identity.announcedBoots();
+  }
+
+  @Override
+  public boolean wasRestoredAlone() {
+    return restoredAlone;
+  }
+
+  void noteRestoredAlone() {
+    restoredAlone = true;
   }
 
   /** From now on, the watermark that is sent is at least this many units. */

@@ -5,7 +5,9 @@ import dev.keel.protocol.cluster.FlushWatermark;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 
 /**
  * The highest flush watermarks seen from other disks, for each of their last few boots. A new boot
@@ -48,6 +50,10 @@ final class PeerWatermarks {
       byDisk.pollFirstEntry();
     }
     return true;
+  }
+
+  void removeIf(DiskId disk, Predicate<FlushWatermark> test) {
+    Optional.ofNullable(byDisk.get(disk)).ifPresent(boots -> boots.removeIf(test));
   }
 
   List<FlushWatermark> all() {

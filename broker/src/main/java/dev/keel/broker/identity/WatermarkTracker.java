@@ -1,5 +1,6 @@
 package dev.keel.broker.identity;
 
+import dev.keel.protocol.cluster.DiskHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.runtime.Disk;
@@ -73,6 +74,17 @@ public final class WatermarkTracker {
   /** Gives the watermarks that either loop has received from a disk so far. */
   public void watermarksOf(DiskId peer, Consumer<List<FlushWatermark>> done) {
     collect(() -> done.accept(peerWatermarks.of(peer)));
+  }
+
+  /** Drops the watermarks that a disk is behind, once it has caught up as a replica. */
+  public void forgetRollbackOf(DiskHistory history) {
+    peerWatermarks.removeIf(history.disk(), history::isBehind);
+    unsaved = true;
+  }
+
+  /** The cluster has lost nothing, so this boot tells no client of a restore. */
+  public void noteRestoredAlone() {
+    data.loop().execute(onData::noteRestoredAlone);
   }
 
   private void tick() {

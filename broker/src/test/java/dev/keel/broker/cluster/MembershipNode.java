@@ -124,7 +124,6 @@ final class MembershipNode {
             new AccessListStore(Authenticator.disabled(), loop, machine.disk(), diskLoop),
             new MajorityProof(),
             complaints::add,
-            oldDisks::add,
             machine::kill);
     membership.onChange(announced::add);
     var server =

@@ -319,7 +319,11 @@ public final class ServerConnection implements Connection.Handler {
     DiskHistory history = first.from() == null ? watermarks.history() : null;
     FlushWatermark seen = first.seen();
     boolean restored =
-        history != null && seen != null && seen.disk().equals(self) && history.isBehind(seen);
+        history != null
+            && seen != null
+            && seen.disk().equals(self)
+            && history.isBehind(seen)
+            && !watermarks.wasRestoredAlone();
     if (restored && watermarks.own() == null) {
       onClosed();
       return;

@@ -43,6 +43,11 @@ public interface WatermarkExchange {
     return null;
   }
 
+  /** Whether a serving peer has found this disk to be behind, and most others not. */
+  default boolean wasRestoredAlone() {
+    return false;
+  }
+
   /** Sends this broker's flush watermark if it differs from {@code lastSent}, and returns it. */
   default @Nullable FlushWatermark sendIfChanged(
       Connection connection, @Nullable FlushWatermark lastSent) {

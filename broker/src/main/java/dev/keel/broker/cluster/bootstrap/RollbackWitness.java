@@ -9,7 +9,9 @@ import dev.keel.protocol.cluster.DiskHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.wire.ClusterRequest.CheckDisk;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -26,7 +28,7 @@ public final class RollbackWitness {
   private final DiskId self;
   private final WatermarkTracker watermarks;
   private final ClusterMapStore mapStore;
-  private final Set<DiskId> behind = new HashSet<>();
+  private final Map<DiskId, DiskHistory> behind = new LinkedHashMap<>();
   private final Set<DiskId> confirmed = new HashSet<>();
   private final Set<BrokerId> ofAnotherHistory = new HashSet<>();
 
@@ -54,14 +56,16 @@ public final class RollbackWitness {
           behind.remove(disk);
           confirmed.remove(disk);
           intactButFenced.remove(disk);
-          if (!seen.isEmpty()) {
-            (lostWrites ? behind : confirmed).add(disk);
+          if (lostWrites) {
+            behind.put(disk, history);
+          } else if (!seen.isEmpty()) {
+            confirmed.add(disk);
           }
           if (confirmed.contains(disk)) {
             intactButFenced.add(disk);
           }
           intactButFenced.removeIf(other -> fencedSince(other) == 0);
-          behind.removeIf(other -> !isInUse(other));
+          behind.keySet().removeIf(other -> !isInUse(other));
           confirmed.removeIf(other -> !isOnRoster(other));
           isBehind.accept(lostWrites);
         });
@@ -92,7 +96,7 @@ public final class RollbackWitness {
                   "Broker {} runs on a data directory that a recovery has given up, and counts in no quorum until it has joined anew. If this broker waits, start that one with its latest directory, or an empty one.",
                   verdict.peer());
             }
-          } else if (mapsDisagree && !behind.contains(disk)) {
+          } else if (mapsDisagree && !isBehind(disk)) {
             ofAnotherHistory.add(verdict.peer());
             confirmed.remove(disk);
           }
@@ -110,7 +114,17 @@ public final class RollbackWitness {
   }
 
   boolean isBehind(DiskId disk) {
-    return behind.contains(disk);
+    return behind.containsKey(disk);
+  }
+
+  boolean areAnyBehind() {
+    return !behind.isEmpty();
+  }
+
+  void forgetRollbacks() {
+    behind.values().forEach(watermarks::forgetRollbackOf);
+    confirmed.addAll(behind.keySet());
+    behind.clear();
   }
 
   /** By disk and not by name, since empty stand-ins vouch for no history. */

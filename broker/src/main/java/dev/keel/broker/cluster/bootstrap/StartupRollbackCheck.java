@@ -26,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -33,14 +34,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a disk that has been rolled back, such as a restored backup, from voting or answering. A
- * starting broker and each of its peers compare their disks with the flush watermarks that the
- * other has seen. The check passes once a quorum agrees both ways. The remaining peers are asked as
- * they come up, and any of them can still fail the check.
+ * Tells the restore of a few disks from an undeclared restore of the cluster. A starting broker and
+ * each of its peers compare their disks with the flush watermarks that the other has seen. The
+ * check passes once a quorum agrees both ways. The remaining peers are asked as they come up.
  *
- * <p>A disagreement does not say which side belongs. So only a peer that has passed can condemn a
- * disk, and it never condemns half of the roster. A starting broker that is ahead of most others
- * was left out of their restore, and it is the one that stops.
+ * <p>A disagreement does not say which side belongs. A disk that is behind serves, in a new tenure,
+ * once a peer that has passed finds fewer than half of the roster to be so. A starting broker that
+ * is ahead of most others was left out of their restore, and stops.
  */
 public final class StartupRollbackCheck {
   private static final Logger LOG = LoggerFactory.getLogger(StartupRollbackCheck.class);
@@ -69,13 +69,16 @@ public final class StartupRollbackCheck {
           ErrorCode.WRONG_CLUSTER,
           "Most other brokers have been restored from a backup, and this data directory is later than that. If that was meant, start this broker with an empty one. If not, keep it, and start them with their latest directories.");
 
+  /** For so long with every broker up, a rollback is remembered. */
+  private static final Duration TIME_TO_CATCH_UP = Duration.ofSeconds(30);
+
   private static final String NOTHING_IS_SET_ASIDE =
-      ", and so nothing is set aside. Start this broker with its latest directory; or, to restore all brokers, stop them all first.";
+      ", so it cannot catch up; nothing is set aside. Start this broker with its latest directory; or, to restore all brokers, stop them all first.";
 
   private enum State {
     ASKING,
     WAITING,
-    /** The broker serves, but has no disk set aside, and may yet find that it was left out. */
+    /** The broker serves, but lets no old copy pass, and may yet find that it was left out. */
     PASSED_BY_STAND_INS,
     PASSED,
     FAILED
@@ -92,7 +95,7 @@ public final class StartupRollbackCheck {
   private final RecoveryFenceCheck fence;
   private final MapConfirmation confirmation;
   private final TimedCalls calls;
-  private final Consumer<String> onRollback;
+  private final BooleanSupplier onRollback;
   private final Consumer<Failure> onMustStop;
   private final List<Runnable> listeners = new ArrayList<>();
   private final Set<BrokerId> asking = new HashSet<>();
@@ -105,11 +108,16 @@ public final class StartupRollbackCheck {
   private final long startNanos;
   private long quorumNanos;
   private long passedNanos;
+  private long allUpSinceNanos;
   private long startEpoch;
   private long lastEpoch;
   private Set<DiskId> rosterDisks;
   private @Nullable Long lastRemovalNanos;
 
+  /**
+   * {@code onRollback} hears that this disk is behind, and says whether the broker restarts for
+   * that.
+   */
   public StartupRollbackCheck(
       Loop loop,
       DiskIdentity identity,
@@ -119,7 +127,7 @@ public final class StartupRollbackCheck {
       RosterPeers rosterPeers,
       RollbackWitness witness,
       TimedCalls calls,
-      Consumer<String> onRollback,
+      BooleanSupplier onRollback,
       Consumer<Failure> onMustStop) {
     this.loop = loop;
     this.identity = identity;
@@ -193,6 +201,7 @@ public final class StartupRollbackCheck {
   }
 
   public void askRemainingPeers() {
+    forgetSettledRollbacks();
     if (hasNothingToAnswerFor() || state == State.FAILED) {
       return;
     }
@@ -242,7 +251,8 @@ public final class StartupRollbackCheck {
             done.refuse(ErrorCode.UNAVAILABLE, "This broker is still starting.");
           } else if (request.first()) {
             done.ok(map);
-          } else if (behind) {
+          } else if (behind
+              && (request.ofAStranger() || findingOf(true) != CheckDisk.Finding.BEHIND)) {
             done.refuse(ErrorCode.WRONG_CLUSTER, "The caller's disk is an old copy.");
           } else if (!map.uses(identity.disk())) {
             done.refuse(
@@ -280,7 +290,41 @@ public final class StartupRollbackCheck {
   }
 
   private long absentPeers() {
-    return rosterPeers.others().stream().filter(peer -> !answered.contains(peer.id())).count();
+    return absent().size();
+  }
+
+  private List<BrokerId> absent() {
+    return rosterPeers.others().stream()
+        .filter(peer -> !answered.contains(peer.id()) && !givenUp.contains(peer.disk()))
+        .map(Broker::id)
+        .toList();
+  }
+
+  /**
+   * Or the restores of single disks would add up over the years, and pass for one of the cluster.
+   */
+  private void forgetSettledRollbacks() {
+    if (!witness.areAnyBehind()
+        || state != State.PASSED
+        || witness.isHalfBehind()
+        || witness.areMostBehind(0)
+        || !areAllServingUp()) {
+      allUpSinceNanos = loop.nanoTime();
+    } else if (loop.nanoTime() - allUpSinceNanos > TIME_TO_CATCH_UP.toNanos()) {
+      witness.forgetRollbacks();
+    }
+  }
+
+  private boolean areAllServingUp() {
+    return requireNonNull(mapStore.current()).serving().stream()
+        .map(Broker::disk)
+        .allMatch(disk -> disk.equals(identity.disk()) || members.isUp(disk));
+  }
+
+  /** Peers that are behind count too, once no absent one is left that could make them most. */
+  private boolean hasQuorum() {
+    return rosterPeers.isQuorumToStart(agreeing)
+        || (witness.areAnyBehind() && !witness.isHalfBehind() && absent().isEmpty());
   }
 
   private boolean hasNothingToAnswerFor() {
@@ -332,8 +376,9 @@ public final class StartupRollbackCheck {
         }
       }
       case BEHIND -> {
-        state = State.FAILED;
-        onRollback.accept(evidence);
+        LOG.warn("{} It catches up from its peers.", evidence);
+        disputing.remove(verdict.peer());
+        state = onRollback.getAsBoolean() ? State.FAILED : state;
       }
       case BEHIND_WITH_HALF ->
           stop(evidence + " So is half of the cluster, or it is empty" + NOTHING_IS_SET_ASIDE);
@@ -368,6 +413,12 @@ public final class StartupRollbackCheck {
       standIns.put(peer, verdict.history().disk());
     }
     if (answered.add(peer)) {
+      if (peerIsBehind && !hasPassed() && !absent().isEmpty()) {
+        LOG.warn(
+            "Broker {} runs on an old copy. If this broker waits, start {}, or give them up with keel cluster give-up.",
+            peer,
+            absent());
+      }
       loop.schedule(RECHECK_DELAY, () -> dueAgain.add(peer));
     }
     if (disputing.contains(peer)
@@ -399,7 +450,7 @@ public final class StartupRollbackCheck {
     } else if (!witness.areMostBehind(0)
         && !isDisputed()
         && !fence.awaitsRecoveredMap()
-        && rosterPeers.isQuorumToStart(agreeing)) {
+        && hasQuorum()) {
       state = restsOnStandIns() ? State.PASSED_BY_STAND_INS : State.PASSED;
       passedNanos = loop.nanoTime();
       listeners.forEach(Runnable::run);
