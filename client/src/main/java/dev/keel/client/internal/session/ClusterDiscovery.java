@@ -140,6 +140,10 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
     List<ClusterView> ofMinority = new ArrayList<>();
     Function<ClusterView, Result<ClusterView>> accept =
         fresh -> {
+          Failure refusal = refusalOf(fresh.map().lineage());
+          if (refusal != null) {
+            return Result.failed(refusal);
+          }
           if (fresh.inMinority()) {
             ofMinority.add(fresh);
             return Result.failed(Failure.MINORITY);
@@ -418,11 +422,20 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
         .attemptNext();
   }
 
+  /** A successor is followed once it serves, and says so on its connection. */
+  private @Nullable Failure refusalOf(ClusterLineage other) {
+    if (lineage == null || lineage.id().equals(other.id())) {
+      return null;
+    }
+    return other.supersedes(lineage)
+        ? Failure.refused(ErrorCode.UNAVAILABLE, "The broker is still starting.")
+        : otherCluster();
+  }
+
   private Result<Routes> take(Routes routes) {
-    if (lineage != null && !lineage.id().equals(routes.lineage().id())) {
-      return routes.lineage().supersedes(lineage)
-          ? Result.refused(ErrorCode.UNAVAILABLE, "The broker is still starting.")
-          : Result.failed(otherCluster());
+    Failure refusal = refusalOf(routes.lineage());
+    if (refusal != null) {
+      return Result.failed(refusal);
     }
     lineage = routes.lineage();
     latest = routes;
