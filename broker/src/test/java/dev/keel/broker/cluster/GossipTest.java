@@ -72,7 +72,6 @@ class GossipTest {
     restored.start();
 
     world.runUntil(() -> allSeeEachOther(nodes), AT_ONCE);
-    world.runUntil(() -> !restored.oldDisks.isEmpty(), AT_ONCE);
   }
 
   @SeededTest

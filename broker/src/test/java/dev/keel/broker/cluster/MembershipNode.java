@@ -71,7 +71,7 @@ final class MembershipNode {
 
   final Machine machine;
   final List<Failure> complaints = new ArrayList<>();
-  final List<String> oldDisks = new ArrayList<>();
+
   final List<ClusterView> announced = new ArrayList<>();
   private final World world;
   private final BrokerId id;

@@ -27,7 +27,7 @@ class RestoredDirectoryIT {
   @AutoClose private final InternalClient client = InternalClient.connect(cluster.servers());
 
   @Test
-  void theBrokerQuarantinesItAndIsRebuiltWithinTheSameProcess(@TempDir Path scratch) {
+  void theBrokerCatchesUpAndKeepsItsFiles(@TempDir Path scratch) {
     Path backup = scratch.resolve("backup");
     Path data = cluster.brokers().getFirst().data();
     client.clusterAdmin().createTopic("arrivals", TopicSettings.DEFAULT).join();
@@ -44,8 +44,8 @@ class RestoredDirectoryIT {
 
     cluster.restart(0);
 
-    await(() -> cluster.logs().contains("has set its files aside as aside-1.*"));
-    assertThat(data.resolve("aside-1.identity")).exists();
+    await(() -> cluster.logs().contains("is an old copy"));
+    assertThat(data.resolve("aside-1.identity")).doesNotExist();
     await(
         () ->
             client

@@ -121,7 +121,7 @@ class TokensOfAStartingBrokerTest {
     cluster.othersThan(missed).forEach(backup::putBack);
 
     three.getFirst().start();
-    cluster.runUntil(() -> three.getFirst().timesQuarantined() > 0);
+    cluster.runUntil(() -> three.getFirst().whyNotReady().isEmpty());
     missed.machine().slowTasksBy(ofMillis(5)); // So gossip is saved before the verdict comes.
     early.start();
     cluster.runUntil(() -> early.whyStopped().isPresent());

@@ -41,11 +41,14 @@ class BrokerStartupTest {
   }
 
   @Test
-  void aPowerCutOfEveryBrokerNeedsNoOperatorThoughOneNeverReturns() {
+  void afterAPowerCutOfEveryBrokerOneThatNeverReturnsIsGivenUpWithNoLoss() {
     cluster.publish("arrivals", "a2");
     cluster.brokers().forEach(broker -> broker.machine().cutPower());
 
     cluster.othersThan(first).forEach(SimBroker::start);
+    cluster.runFor(WHILE);
+    cluster.giveUp(first);
+    cluster.acceptPossibleGaps();
 
     cluster.publish("arrivals", "a3");
     assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsExactly("a1", "a2", "a3");

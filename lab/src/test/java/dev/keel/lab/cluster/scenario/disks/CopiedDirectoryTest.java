@@ -60,7 +60,7 @@ class CopiedDirectoryTest {
 
     assertThat(cluster.readValues("arrivals", Start.EARLIEST))
         .containsExactly("a1", "a2", "a3", "a4");
-    assertThat(follower.timesQuarantined()).isOne();
+    cluster.awaitStatus(status -> status.underReplicated() == 0);
   }
 
   @Test

@@ -13,7 +13,7 @@ class CopyFromBeforeTheMapTest {
   private final SimCluster cluster = new SimCluster(1);
 
   @Test
-  void itIsSetAsideAndItsReplicasAreRebuilt() {
+  void itsReplicasAreRebuilt() {
     SimBroker newcomer = cluster.addBroker();
     Drive drive = newcomer.machine().drive();
     Drive.Copy backup = drive.copy();
@@ -23,7 +23,7 @@ class CopyFromBeforeTheMapTest {
     newcomer.start();
     cluster.runFor(Duration.ofSeconds(5));
 
-    assertThat(newcomer.timesQuarantined()).isOne();
+    assertThat(newcomer.timesQuarantined()).isZero();
     cluster.awaitStatus(
         status -> status.view().map().serving().size() == 4 && status.underReplicated() == 0);
   }

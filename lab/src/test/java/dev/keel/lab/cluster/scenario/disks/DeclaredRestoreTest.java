@@ -73,7 +73,7 @@ class DeclaredRestoreTest {
     assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1");
   }
 
-  /** Undeclared, the copies would be set aside by its watermarks. */
+  /** Undeclared, one copy would catch up with it, and the other would stop. */
   @Test
   void aBrokerOfTheBackupThatRunsOnStopsAndCostsNoCopy() {
     SimBroker missed = three.getLast();

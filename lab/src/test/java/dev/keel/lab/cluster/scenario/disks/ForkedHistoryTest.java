@@ -110,7 +110,7 @@ class ForkedHistoryTest {
     cluster.runFor(WHILE);
     assertWaits();
     cluster.world().heal();
-    cluster.runUntil(() -> restored.timesQuarantined() == 1);
+    cluster.awaitStatus(status -> status.underReplicated() == 0);
 
     cluster.createTopic("departures");
     assertThat(cluster.describe(TOPIC).settings()).isEqualTo(latest);

@@ -82,7 +82,7 @@ class MissedBrokersTest {
 
   /** To them it is the restore of one broker, so they go on, and the restore can be repeated. */
   @Test
-  void aCopyThatMissedBrokersSetAsideCostsNothing() {
+  void aCopyThatCatchesUpWithMissedBrokersCostsNothing() {
     String topic = topics.getFirst();
     cluster.publish(topic, "a2");
     SimBroker copy = three.getFirst();
@@ -91,7 +91,7 @@ class MissedBrokersTest {
     copy.start();
     cluster.runFor(ofSeconds(15));
 
-    assertThat(copy.timesQuarantined()).isOne();
+    cluster.awaitStatus(status -> status.underReplicated() == 0);
     assertThat(restored(topic)).containsExactly("a1", "a2");
     backup.restore();
     cluster.runFor(ofSeconds(10));

@@ -16,7 +16,7 @@ class OldCopiesAtAColdStartTest {
 
   @ParameterizedTest
   @CsvSource({"1, 3", "2, 5", "3, 7"})
-  void onlyThoseAreSetAsideAndNobodyStops(int oldCount, int brokers) {
+  void theyCatchUpAndNobodyStops(int oldCount, int brokers) {
     SimCluster cluster = new SimCluster(1, brokers, StorageSettings.SMALL);
     Backup backup = Backup.of(cluster);
     cluster.runFor(WHILE);
@@ -32,6 +32,7 @@ class OldCopiesAtAColdStartTest {
 
     assertThat(cluster.brokers().stream().flatMap(each -> each.whyStopped().stream())).isEmpty();
     assertThat(cluster.brokers().stream().filter(broker -> broker.timesQuarantined() > 0))
-        .containsExactlyElementsOf(old);
+        .isEmpty();
+    cluster.awaitStatus(status -> status.underReplicated() == 0);
   }
 }

@@ -7,7 +7,7 @@ import dev.keel.common.Bytes;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
-import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.DataRequest.Fence;
 import dev.keel.simulator.Drive;
@@ -19,7 +19,10 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A follower, the suspect, comes back with less than it acknowledged to the writer. */
+/**
+ * A follower, the suspect, comes back with less than it acknowledged to the writer. Its continuity
+ * proof goes back too, so only its peers can tell.
+ */
 class RolledBackDiskTest {
   private static final Duration TO_REMEMBER = Duration.ofSeconds(1);
   private static final Duration WHILE = Duration.ofSeconds(3);
@@ -31,39 +34,31 @@ class RolledBackDiskTest {
   private final SimBroker bystander = cluster.withDisk(segment.placement().followers().get(1));
   private final RawClient peer = RawClient.posingAsBroker(cluster);
   private Drive.Copy backup = suspect.machine().drive().copy();
-  private Map<String, Bytes> memoryAtBackup = Map.of();
+  private Map<String, Bytes> memoryAtBackup = suspect.machine().runDirectory().copy();
 
   @Test
-  void aRestoredCopyNeverAnswersAndGoesOnAsAnEmptyDiskOfTheCluster() {
+  void aRewoundMachineAnswersOnlyInANewTenureAndCatchesUp() {
     cluster.publish("arrivals", "a1");
     cluster.runFor(TO_REMEMBER);
-    suspect.machine().drive().restore(backup);
-    List<String> files = suspect.machine().disk().list();
+    rewind();
 
     suspect.start();
 
-    assertNeverAnswers();
-    assertThat(suspect.timesQuarantined()).isOne();
-    assertThat(suspect.machine().disk().list())
-        .containsAll(
-            files.stream()
-                .filter(file -> !file.equals("reserve"))
-                .map(file -> "aside-1." + file)
-                .toList());
-    cluster.awaitStatus(
-        status -> status.view().map().serving().stream().anyMatch(this::isSuccessor));
+    assertNeverAnswersInItsOldTenure();
+    assertThat(hasANewTenure(suspect)).isTrue();
+    cluster.awaitStatus(status -> status.underReplicated() == 0);
     assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsExactly("a1");
   }
 
   @Test
   void whoeverGotTheLastAcknowledgmentHoldsTheWatermarkAtOnce() {
     acknowledgeToTheWriterAlone();
-    suspect.machine().drive().restore(backup);
+    rewind();
 
     suspect.start();
 
-    assertNeverAnswers();
-    assertThat(suspect.timesQuarantined()).isOne();
+    assertNeverAnswersInItsOldTenure();
+    assertThat(hasANewTenure(suspect)).isTrue();
   }
 
   @Test
@@ -76,19 +71,19 @@ class RolledBackDiskTest {
             .orElseThrow();
     bystander.machine().kill();
     cluster.runFor(WHILE);
-    backup = suspect.machine().drive().copy();
+    takeBackup();
     cluster.createTopic(name);
-    suspect.machine().drive().restore(backup);
+    rewind();
 
     suspect.start();
 
-    assertNeverAnswers();
+    assertNeverAnswersInItsOldTenure();
   }
 
   @Test
   void aMajorityWaitsBrieflyForASlowPeersWatermark() {
     acknowledgeToTheWriterAlone();
-    suspect.machine().drive().restore(backup);
+    rewind();
     var slow = Duration.ofMillis(30);
     cluster.world().setLatency(suspect.machine(), writer.machine(), slow, slow);
     bystander.start();
@@ -96,13 +91,13 @@ class RolledBackDiskTest {
 
     suspect.start();
 
-    assertNeverAnswers();
+    assertNeverAnswersInItsOldTenure();
   }
 
   @Test
   void andLongerForOneThatGossipHoldsToBeAlive() {
     acknowledgeToTheWriterAlone();
-    suspect.machine().drive().restore(backup);
+    rewind();
     bystander.start();
     cluster.runFor(WHILE);
     cluster.world().partition(List.of(suspect.machine()), List.of(writer.machine()));
@@ -110,7 +105,7 @@ class RolledBackDiskTest {
 
     suspect.start();
 
-    assertNeverAnswers();
+    assertNeverAnswersInItsOldTenure();
   }
 
   @Test
@@ -119,16 +114,16 @@ class RolledBackDiskTest {
 
     suspect.restart();
 
-    assertNeverAnswers();
+    assertNeverAnswersInItsOldTenure();
     cluster.world().heal();
     cluster.awaitAnswer(() -> peer.send(suspect, new Fence(segment)), any -> true);
-    assertThat(suspect.timesQuarantined()).isZero();
+    assertThat(hasANewTenure(suspect)).isFalse();
   }
 
   @Test
   void aPeersWatermarkSurvivesAPowerCut() {
     acknowledgeToTheWriterAlone();
-    suspect.machine().drive().restore(backup);
+    rewind();
     cluster.runFor(TO_REMEMBER);
     writer.machine().cutPower();
     assertThat(suspect.wouldBeQuarantinedBy(writer)).isTrue();
@@ -136,14 +131,14 @@ class RolledBackDiskTest {
 
     cluster.brokers().forEach(SimBroker::start);
 
-    assertNeverAnswers();
+    assertNeverAnswersInItsOldTenure();
   }
 
   @Test
   void aLatePeerDetectsARollbackThoughTheBrokerHasSinceWrittenAndRestarted() {
     acknowledgeToTheWriterAlone();
-    suspect.machine().drive().restore(backup);
-    suspect.machine().runDirectory().replaceAll(memoryAtBackup); // Or it could write nothing.
+    rewind();
+
     writer.machine().pause();
     bystander.start();
     suspect.start();
@@ -152,12 +147,12 @@ class RolledBackDiskTest {
     suspect.restart();
     cluster.publish("other", "c");
     cluster.runFor(WHILE);
-    assertThat(suspect.timesQuarantined()).isZero();
+    assertThat(hasANewTenure(suspect)).isFalse();
 
     writer.machine().resume();
 
-    cluster.runUntil(() -> suspect.timesQuarantined() == 1);
-    assertNeverAnswers();
+    cluster.runUntil(() -> hasANewTenure(suspect));
+    assertNeverAnswersInItsOldTenure();
   }
 
   @Test
@@ -166,18 +161,18 @@ class RolledBackDiskTest {
     cluster.await(producer.send("arrivals", "a", "a1"));
     bystander.machine().kill();
     cluster.runFor(WHILE);
-    backup = suspect.machine().drive().copy();
+    takeBackup();
     var slow = Duration.ofMillis(100);
     cluster.world().setLatency(suspect.machine(), writer.machine(), slow, slow);
     var sent = producer.send("arrivals", "a", "a2");
     cluster.runFor(slow.plusMillis(20));
     cluster.world().clearDelays();
 
-    suspect.machine().drive().restore(backup);
+    rewind();
     suspect.start();
 
     cluster.runFor(WHILE);
-    assertThat(suspect.timesQuarantined()).isOne();
+    assertThat(hasANewTenure(suspect)).isTrue();
     bystander.start();
     cluster.await(sent);
   }
@@ -185,18 +180,18 @@ class RolledBackDiskTest {
   @Test
   void repeatedRestartsDoNotEraseAPeersWatermark() {
     acknowledgeToTheWriterAlone();
-    suspect.machine().drive().restore(backup);
+    rewind();
     var slow = Duration.ofMillis(30);
     cluster.world().setLatency(suspect.machine(), writer.machine(), slow, slow);
     for (int starts = 0; starts < 10; starts++) {
       suspect.restart();
       cluster.runFor(Duration.ofMillis(110));
     }
-    assertThat(suspect.timesQuarantined()).isZero();
+    assertThat(hasANewTenure(suspect)).isFalse();
 
     bystander.start();
 
-    assertNeverAnswers();
+    assertNeverAnswersInItsOldTenure();
   }
 
   @Test
@@ -204,14 +199,16 @@ class RolledBackDiskTest {
     cluster.publish("arrivals", "a1");
     cluster.runFor(WHILE);
     Drive.Copy before = writer.machine().drive().copy();
+    var memory = writer.machine().runDirectory().copy();
     cluster.await(peer.produce(segment, 0, 1, "a2"));
     cluster.runFor(Duration.ofMillis(600));
 
     writer.machine().drive().restore(before);
+    writer.machine().runDirectory().replaceAll(memory);
     writer.start();
 
     cluster.runFor(WHILE);
-    assertThat(writer.timesQuarantined()).isOne();
+    assertThat(hasANewTenure(writer)).isTrue();
   }
 
   @Test
@@ -224,7 +221,7 @@ class RolledBackDiskTest {
 
     suspect.start();
 
-    assertNeverAnswers();
+    assertNeverAnswersInItsOldTenure();
     assertThat(suspect.timesQuarantined()).isOne();
   }
 
@@ -236,23 +233,44 @@ class RolledBackDiskTest {
     bystander.machine().kill();
     cluster.publish("arrivals", "a2");
     cluster.runFor(WHILE);
-    backup = suspect.machine().drive().copy();
-    memoryAtBackup = suspect.machine().runDirectory().copy();
+    takeBackup();
     cluster.publish("arrivals", "a3");
   }
 
-  private void assertNeverAnswers() {
+  private void takeBackup() {
+    backup = suspect.machine().drive().copy();
+    memoryAtBackup = suspect.machine().runDirectory().copy();
+  }
+
+  private void rewind() {
+    suspect.machine().drive().restore(backup);
+    suspect.machine().runDirectory().replaceAll(memoryAtBackup);
+  }
+
+  private void assertNeverAnswersInItsOldTenure() {
     Duration end = cluster.world().now().plus(WHILE);
     while (cluster.world().now().compareTo(end) < 0) {
 
       var answer = peer.sendAfresh(suspect, new Fence(segment));
       cluster.runFor(Duration.ofMillis(10));
-      assertThat(answer.isDone() && !answer.isCompletedExceptionally()).as("answered").isFalse();
+      assertThat(
+              answer.isDone()
+                  && !answer.isCompletedExceptionally()
+                  && answer.join().tenure().equals(Tenure.FIRST)
+                  && suspect.timesQuarantined() == 0)
+          .as("answered")
+          .isFalse();
     }
   }
 
-  private boolean isSuccessor(Broker broker) {
-    return broker.id().equals(suspect.id())
-        && !segment.placement().replicas().contains(broker.disk());
+  private boolean hasANewTenure(SimBroker broker) {
+    return broker
+        .node()
+        .view()
+        .filter(
+            view ->
+                view.tenureOf(view.map().brokerNamed(broker.id()).orElseThrow().disk())
+                    .isAfter(Tenure.FIRST))
+        .isPresent();
   }
 }

@@ -564,7 +564,7 @@ class OrphanedTailTest {
   private OrphanedTail sealOutByRewind() {
     sealWithoutTheWriter("a2");
     writer.start();
-    cluster.runUntil(() -> follower.timesQuarantined() == 1);
+    cluster.runFor(WHILE);
     cluster.awaitStatus(status -> status.underReplicated() == 0);
     cluster.runFor(WHILE);
     return onlyTail(1);
