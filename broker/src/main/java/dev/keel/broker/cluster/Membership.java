@@ -202,10 +202,7 @@ public final class Membership {
             rosterPeers,
             witness,
             calls,
-            () -> {
-              watermarkTracker.noteRestoredAlone();
-              return localDisk.tenure().distrustProof(restart);
-            },
+            () -> localDisk.tenure().distrustProof(restart),
             onMustStop);
     gossipMessenger =
         new GossipMessenger(

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Sends this broker's flush watermark to its peers and remembers theirs, for the startup rollback
@@ -32,6 +33,9 @@ public final class WatermarkTracker {
   private final LoopWatermarkExchange onControl;
   private final LoopWatermarkExchange onData;
   private final PeerWatermarks peerWatermarks = new PeerWatermarks();
+
+  /** Those of rollbacks that no longer count as such. The audit of tails may still need them. */
+  private final PeerWatermarks settled = new PeerWatermarks();
 
   private long collections;
   private boolean publishing;
@@ -73,17 +77,29 @@ public final class WatermarkTracker {
 
   /** Gives the watermarks that either loop has received from a disk so far. */
   public void watermarksOf(DiskId peer, Consumer<List<FlushWatermark>> done) {
+    unsettledWatermarksOf(
+        peer,
+        later -> done.accept(Stream.concat(settled.of(peer).stream(), later.stream()).toList()));
+  }
+
+  public void unsettledWatermarksOf(DiskId peer, Consumer<List<FlushWatermark>> done) {
     collect(() -> done.accept(peerWatermarks.of(peer)));
   }
 
-  /** Drops the watermarks that a disk is behind, once it has caught up as a replica. */
+  /** Saves no more the watermarks that a disk is behind. */
   public void forgetRollbackOf(DiskHistory history) {
+    peerWatermarks.of(history.disk()).stream().filter(history::isBehind).forEach(settled::add);
     peerWatermarks.removeIf(history.disk(), history::isBehind);
     unsaved = true;
   }
 
-  /** The cluster has lost nothing, so this boot tells no client of a restore. */
+  /**
+   * The cluster has lost nothing, so this boot tells no client of a restore, and drops its old
+   * watermarks of peers.
+   */
   public void noteRestoredAlone() {
+    peerWatermarks.clear();
+    unsaved = true;
     data.loop().execute(onData::noteRestoredAlone);
   }
 

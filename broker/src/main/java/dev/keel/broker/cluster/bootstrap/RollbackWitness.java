@@ -2,16 +2,19 @@ package dev.keel.broker.cluster.bootstrap;
 
 import dev.keel.broker.cluster.map.ClusterMapStore;
 import dev.keel.broker.identity.WatermarkTracker;
+import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.wire.ClusterRequest.CheckDisk;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -30,6 +33,10 @@ public final class RollbackWitness {
   private final ClusterMapStore mapStore;
   private final Map<DiskId, DiskHistory> behind = new LinkedHashMap<>();
   private final Set<DiskId> confirmed = new HashSet<>();
+
+  /** The disks found sound since the last was found behind. */
+  private final Set<DiskId> soundSince = new HashSet<>();
+
   private final Set<BrokerId> ofAnotherHistory = new HashSet<>();
 
   /**
@@ -40,6 +47,9 @@ public final class RollbackWitness {
   /** The peers that run on such a disk, with its old map. */
   private final Set<BrokerId> fencedPeers = new HashSet<>();
 
+  /** The disks whose rollbacks are settled, and the boot of each that has been told so. */
+  private final Map<DiskId, Optional<Boot>> settled = new HashMap<>();
+
   public RollbackWitness(DiskId self, WatermarkTracker watermarks, ClusterMapStore mapStore) {
     this.self = self;
     this.watermarks = watermarks;
@@ -49,10 +59,15 @@ public final class RollbackWitness {
   /** Answers whether the disk has lost writes that this broker saw flushed. */
   void examine(DiskHistory history, Consumer<Boolean> isBehind) {
     DiskId disk = history.disk();
-    watermarks.watermarksOf(
+    watermarks.unsettledWatermarksOf(
         disk,
         seen -> {
           boolean lostWrites = seen.stream().anyMatch(history::isBehind);
+          if (lostWrites && !isBehind(disk)) {
+            soundSince.clear();
+          } else if (!lostWrites && areAnyBehind()) {
+            soundSince.add(disk);
+          }
           behind.remove(disk);
           confirmed.remove(disk);
           intactButFenced.remove(disk);
@@ -68,6 +83,7 @@ public final class RollbackWitness {
           behind.keySet().removeIf(other -> !isInUse(other));
           confirmed.removeIf(other -> !isOnRoster(other));
           isBehind.accept(lostWrites);
+          forgetRollbacksOfAFew();
         });
   }
 
@@ -121,9 +137,40 @@ public final class RollbackWitness {
     return !behind.isEmpty();
   }
 
-  void forgetRollbacks() {
-    behind.values().forEach(watermarks::forgetRollbackOf);
-    confirmed.addAll(behind.keySet());
+  /** One boot must still hear of it, since its continuity proof may have gone back too. */
+  boolean tellsOfSettledRollback(DiskHistory caller) {
+    Optional<Boot> boot = Optional.of(caller.boot());
+    return settled.computeIfPresent(
+            caller.disk(), (disk, told) -> told.isEmpty() || told.equals(boot) ? boot : null)
+        != null;
+  }
+
+  boolean needsWordOf(DiskId disk) {
+    return areAnyBehind() && !isBehind(disk) && !soundSince.contains(disk);
+  }
+
+  /**
+   * Once most disks have since been found sound, the cluster was not restored. Remembered, the
+   * restores of single disks would add up to half.
+   */
+  private void forgetRollbacksOfAFew() {
+    ClusterMap map = mapStore.current();
+    if (map != null
+        && areAnyBehind()
+        && !areMostBehind(0)
+        && areMostWith(map, disk -> disk.equals(self) || soundSince.contains(disk))) {
+      behind.values().forEach(watermarks::forgetRollbackOf);
+      confirmed.addAll(behind.keySet());
+      behind.keySet().forEach(disk -> settled.put(disk, Optional.empty()));
+      behind.clear();
+    }
+  }
+
+  /**
+   * This disk is an old copy, and its watermarks may be of rollbacks that its peers have settled.
+   */
+  void noteOwnRollback() {
+    watermarks.noteRestoredAlone();
     behind.clear();
   }
 

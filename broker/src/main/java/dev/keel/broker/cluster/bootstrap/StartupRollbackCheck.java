@@ -69,9 +69,6 @@ public final class StartupRollbackCheck {
           ErrorCode.WRONG_CLUSTER,
           "Most other brokers have been restored from a backup, and this data directory is later than that. If that was meant, start this broker with an empty one. If not, keep it, and start them with their latest directories.");
 
-  /** For so long with every broker up, a rollback is remembered. */
-  private static final Duration TIME_TO_CATCH_UP = Duration.ofSeconds(30);
-
   private static final String NOTHING_IS_SET_ASIDE =
       ", so it cannot catch up; nothing is set aside. Start this broker with its latest directory; or, to restore all brokers, stop them all first.";
 
@@ -108,7 +105,7 @@ public final class StartupRollbackCheck {
   private final long startNanos;
   private long quorumNanos;
   private long passedNanos;
-  private long allUpSinceNanos;
+
   private long startEpoch;
   private long lastEpoch;
   private Set<DiskId> rosterDisks;
@@ -201,13 +198,15 @@ public final class StartupRollbackCheck {
   }
 
   public void askRemainingPeers() {
-    forgetSettledRollbacks();
-    if (hasNothingToAnswerFor() || state == State.FAILED) {
+    if ((hasNothingToAnswerFor() && !witness.areAnyBehind()) || state == State.FAILED) {
       return;
     }
     for (Broker peer : rosterPeers.others()) {
       boolean worthAsking = !hasPassed() || members.isAlive(peer.disk());
-      boolean due = !answered.contains(peer.id()) || dueAgain.contains(peer.id());
+      boolean due =
+          !answered.contains(peer.id())
+              || dueAgain.contains(peer.id())
+              || (state == State.PASSED && witness.needsWordOf(peer.disk()));
       if (worthAsking && due && asking.add(peer.id())) {
         ask(peer);
       }
@@ -224,7 +223,9 @@ public final class StartupRollbackCheck {
             done.accept(
                 new CheckDisk.Verdict(
                     identity.broker(),
-                    findingOf(behind),
+                    !behind && witness.tellsOfSettledRollback(check.history())
+                        ? CheckDisk.Finding.BEHIND
+                        : findingOf(behind),
                     identity.history(),
                     map == null ? 0 : map.epoch(),
                     lastRemovalNanos == null ? Long.MAX_VALUE : loop.nanoTime() - lastRemovalNanos,
@@ -300,27 +301,6 @@ public final class StartupRollbackCheck {
         .toList();
   }
 
-  /**
-   * Or the restores of single disks would add up over the years, and pass for one of the cluster.
-   */
-  private void forgetSettledRollbacks() {
-    if (!witness.areAnyBehind()
-        || state != State.PASSED
-        || witness.isHalfBehind()
-        || witness.areMostBehind(0)
-        || !areAllServingUp()) {
-      allUpSinceNanos = loop.nanoTime();
-    } else if (loop.nanoTime() - allUpSinceNanos > TIME_TO_CATCH_UP.toNanos()) {
-      witness.forgetRollbacks();
-    }
-  }
-
-  private boolean areAllServingUp() {
-    return requireNonNull(mapStore.current()).serving().stream()
-        .map(Broker::disk)
-        .allMatch(disk -> disk.equals(identity.disk()) || members.isUp(disk));
-  }
-
   /** Peers that are behind count too, once no absent one is left that could make them most. */
   private boolean hasQuorum() {
     return rosterPeers.isQuorumToStart(agreeing)
@@ -377,6 +357,7 @@ public final class StartupRollbackCheck {
       }
       case BEHIND -> {
         LOG.warn("{} It catches up from its peers.", evidence);
+        witness.noteOwnRollback();
         disputing.remove(verdict.peer());
         state = onRollback.getAsBoolean() ? State.FAILED : state;
       }
@@ -442,7 +423,7 @@ public final class StartupRollbackCheck {
     if (state == State.ASKING || awaitsOthers()) {
       return;
     }
-    if (witness.areMostBehind(absentPeers())) {
+    if (witness.areMostBehind(absentPeers()) && !isDisputed()) {
       state = State.FAILED;
       onMustStop.accept(LEFT_OUT);
     } else if (state == State.PASSED_BY_STAND_INS) {

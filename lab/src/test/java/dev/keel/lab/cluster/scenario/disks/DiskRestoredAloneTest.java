@@ -35,7 +35,7 @@ class DiskRestoredAloneTest {
     for (SimBroker broker : three) {
       restoreToBefore(broker, "a-" + broker);
       broker.start();
-      cluster.runFor(Duration.ofMinutes(1));
+      cluster.awaitStatus(status -> status.underReplicated() == 0);
     }
 
     three.forEach(SimBroker::restart);
