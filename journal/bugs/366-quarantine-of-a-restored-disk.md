@@ -9,6 +9,8 @@ And with one broker of three gone, a restored disk and a starting witness waited
 
 **Fix:** such a disk passes, unless half are behind. If it had continued its tenure, it begins a new one. A given-up broker is no longer awaited. A witness forgets a rollback once it has found most disks sound since, or single restores would add up to half. A restored disk drops its own old watermarks of its peers.
 
+The audit of tails took such a disk for a doubtful witness of later seals, and listed false tails. A tenure's count now dates it, and the audit ignores the watermarks from before it.
+
 Forgetting after 30 s was tried first. In 6 of 400 simulated runs a second restore came sooner, and a broker stopped.
 
 To quarantine only at the first start would not be enough: with a third broker down, that still turns a wait into a recovery.

@@ -10,6 +10,7 @@ import dev.keel.protocol.cluster.Era;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.cluster.MemberState;
 import dev.keel.protocol.cluster.VersionRange;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.runtime.Disk;
 import java.util.List;
@@ -81,8 +82,8 @@ public record DiskIdentity(
   }
 
   /** One boot more than is announced, so a peer that was away for them all lacks the first. */
-  public BootHistory recentBoots() {
-    return new BootHistory(disk, boot, lastBoots(ANNOUNCED_BOOTS + 1));
+  public BootHistory recentBoots(Tenure tenure) {
+    return new BootHistory(disk, boot, lastBoots(ANNOUNCED_BOOTS + 1), tenure);
   }
 
   private List<FlushWatermark> lastBoots(int count) {

@@ -81,7 +81,8 @@ public final class LocalTenure {
   public void settle(Consumer<Tenure> settled) {
     check(current == null, "a boot has one tenure");
     continued = identity.isNew() || (!knownToBeBehind && isUnbroken());
-    Tenure tenure = continued ? saved.tenure() : saved.tenure().next(loop.random());
+    Tenure tenure =
+        continued ? saved.tenure() : saved.tenure().nextAt(identity.boot(), loop.random());
     current = tenure;
     journal.watch(
         units -> proofs.put(proofOf(tenure, units)),

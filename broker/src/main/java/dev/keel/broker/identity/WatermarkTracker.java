@@ -93,14 +93,14 @@ public final class WatermarkTracker {
     unsaved = true;
   }
 
-  /**
-   * The cluster has lost nothing, so this boot tells no client of a restore, and drops its old
-   * watermarks of peers.
-   */
+  /** The cluster has lost nothing, so this boot tells no client of a restore. */
   public void noteRestoredAlone() {
+    data.loop().execute(onData::noteRestoredAlone);
+  }
+
+  public void forgetPeers() {
     peerWatermarks.clear();
     unsaved = true;
-    data.loop().execute(onData::noteRestoredAlone);
   }
 
   private void tick() {

@@ -138,7 +138,10 @@ public final class ReplicaRequestHandler {
     } else {
       CopySummary summary = store.summary(segment.id());
       store.afterFlush(
-          () -> done.ok(new Fence.Fenced(summary, identity.recentBoots(), context.tenure())));
+          () ->
+              done.ok(
+                  new Fence.Fenced(
+                      summary, identity.recentBoots(context.tenure()), context.tenure())));
     }
   }
 

@@ -8,8 +8,20 @@ import java.util.List;
  *
  * @param boot the boot that told them
  * @param past the flush watermark at the end of each of the last few before it, oldest first
+ * @param tenure that of the boot
  */
-public record BootHistory(DiskId disk, Boot boot, List<FlushWatermark> past) {
+public record BootHistory(DiskId disk, Boot boot, List<FlushWatermark> past, Tenure tenure) {
+  /**
+   * A rollback that began a new tenure has misled nobody, so the watermarks that show it say
+   * nothing.
+   */
+  public boolean mayBeOfThisTenure(FlushWatermark seen) {
+    return tenure.equals(Tenure.FIRST)
+        || seen.boot().equals(boot)
+        || (!tenure.beganAfter(seen.boot())
+            && past.stream().anyMatch(end -> end.boot().equals(seen.boot())));
+  }
+
   /**
    * Whether the disk still had all the writes that a peer had seen flushed by then. If the peer was
    * away for all of these boots, a rollback may lie before them, hidden by what was written since.

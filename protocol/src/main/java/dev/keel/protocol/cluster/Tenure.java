@@ -18,6 +18,18 @@ public record Tenure(long value) implements Comparable<Tenure> {
     return new Tenure((count << Integer.SIZE) | Integer.toUnsignedLong(random.nextInt()));
   }
 
+  /**
+   * The next, for a start without a proof. Its count is at least that of the boot, which dates it.
+   */
+  public Tenure nextAt(Boot boot, RandomGenerator random) {
+    return new Tenure(Math.max(value, boot.value() - (1L << Integer.SIZE))).next(random);
+  }
+
+  /** It may err towards true. */
+  public boolean beganAfter(Boot boot) {
+    return value >>> Integer.SIZE > boot.value() >>> Integer.SIZE;
+  }
+
   public boolean isAfter(Tenure other) {
     return value > other.value;
   }

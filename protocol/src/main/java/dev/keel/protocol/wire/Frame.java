@@ -129,6 +129,6 @@ public sealed interface Frame
   record Tunnel(Hello hello) implements Frame {}
 
   /** From a broker, ahead of its next frame: the lineage in its {@link Welcome} has changed. */
-  @Tag(15)
+  @Tag(13)
   record Forked(ClusterLineage lineage) implements Frame {}
 }

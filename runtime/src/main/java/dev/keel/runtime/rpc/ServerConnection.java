@@ -311,9 +311,8 @@ public final class ServerConnection implements Connection.Handler {
   }
 
   /**
-   * A disk that lacks a boot that a client saw is either about to be quarantined, or part of a
-   * restored cluster. Only its rollback check tells which, and it has no watermark until that
-   * passes.
+   * A disk that lacks a boot that a client saw was either restored alone, or is part of a restored
+   * cluster. Only its rollback check tells which, and it has no watermark until that passes.
    */
   private void welcome(Frame.Hello first) {
     DiskHistory history = first.from() == null ? watermarks.history() : null;

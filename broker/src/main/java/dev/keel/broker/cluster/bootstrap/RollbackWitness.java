@@ -167,11 +167,14 @@ public final class RollbackWitness {
   }
 
   /**
-   * This disk is an old copy, and its watermarks may be of rollbacks that its peers have settled.
+   * Until an old copy has served, its watermarks may be of rollbacks that its peers have settled.
    */
-  void noteOwnRollback() {
+  void noteOwnRollback(boolean hasServed) {
     watermarks.noteRestoredAlone();
-    behind.clear();
+    if (!hasServed) {
+      watermarks.forgetPeers();
+      behind.clear();
+    }
   }
 
   /** By disk and not by name, since empty stand-ins vouch for no history. */

@@ -105,6 +105,7 @@ public final class StartupRollbackCheck {
   private final long startNanos;
   private long quorumNanos;
   private long passedNanos;
+  private boolean knownToBeBehind;
 
   private long startEpoch;
   private long lastEpoch;
@@ -356,8 +357,11 @@ public final class StartupRollbackCheck {
         }
       }
       case BEHIND -> {
-        LOG.warn("{} It catches up from its peers.", evidence);
-        witness.noteOwnRollback();
+        if (!knownToBeBehind) {
+          knownToBeBehind = true;
+          LOG.warn("{} It catches up from its peers.", evidence);
+          witness.noteOwnRollback(hasPassed());
+        }
         disputing.remove(verdict.peer());
         state = onRollback.getAsBoolean() ? State.FAILED : state;
       }

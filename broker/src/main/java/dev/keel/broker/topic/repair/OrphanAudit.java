@@ -244,7 +244,7 @@ public final class OrphanAudit {
                             : Result.failed(failure))));
   }
 
-  /** A lost witness may have been quarantined for a watermark that only another broker has. */
+  /** A lost witness may be behind a watermark that only another broker has. */
   private void askEveryBroker(BootHistory witness, Callback<Witness> done) {
     Gather.<DiskId, List<FlushWatermark>>all(
         context.map().serving().stream().map(Broker::disk).filter(context::isUsable).toList(),
@@ -263,6 +263,8 @@ public final class OrphanAudit {
         .call(
             broker,
             new GetWatermarks(context.map().lineage().origin(), of.disk()),
-            done.delegateFailure(seen -> done.ok(seen.watermarks())));
+            done.delegateFailure(
+                seen ->
+                    done.ok(seen.watermarks().stream().filter(of::mayBeOfThisTenure).toList())));
   }
 }
