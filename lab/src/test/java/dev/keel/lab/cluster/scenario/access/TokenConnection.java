@@ -79,7 +79,11 @@ final class TokenConnection implements Connection.Handler {
 
   @Override
   public void onFrame(Bytes frame) {
-    received.add(Frame.CODEC.decode(frame));
+    Frame decoded = Frame.CODEC.decode(frame);
+    // These go ahead of an answer, and are none.
+    if (!(decoded instanceof Frame.Flushed || decoded instanceof Frame.Forked)) {
+      received.add(decoded);
+    }
   }
 
   @Override
