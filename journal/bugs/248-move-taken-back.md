@@ -1,6 +1,6 @@
 # 248. After a late rollback that took back a replica's move, a vnode stays under-replicated or has no leader
 
-**Now prevented** by [the restart rule](../own-raft-core.md): the group waits for the witness, and no second history begins. `MoveTakenBackTest` and `RandomMoveTakenBackTest` expect the move to stay. If a second disk of the group is lost too, the group is recovered as usual. What follows describes the earlier repair, which is gone.
+**Now prevented** by [the restart rule](../own-raft-core.md): the group waits for the witness, and no second history begins. `MoveTakenBackTest` and `RandomMoveTakenBackTest` expect the move to stay. If a witness never returns, the status names it, and `cluster give-up` ends the wait. What follows describes the earlier repair, which is gone.
 
 **Showed:** on the simulator, with five brokers. Two were lost and their replicas moved. Then two others died, and the fifth was [restored from before that](109-rollback-without-a-witness.md) as the first two returned.
 With all five up again, 19 of 21 runs did not recover before the fix of [230](230-map-taken-back.md), and 10 after it.

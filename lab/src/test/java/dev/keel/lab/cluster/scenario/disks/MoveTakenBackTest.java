@@ -30,11 +30,27 @@ class MoveTakenBackTest {
         .isZero();
   }
 
-  /**
-   * The cluster had shrunk to three brokers, so the restored disk and the lost one are a majority.
-   */
   @Test
-  void itCanBeRecoveredThoughOneWitnessNeverReturns() {
+  void theStatusNamesAWitnessThatNeverReturnsAndGivingItUpEndsTheWait() {
+    List<SimBroker> witnesses = takeBackAMove().witnesses();
+    witnesses.getFirst().start();
+    cluster.runFor(Duration.ofMinutes(1));
+    var view = cluster.await(cluster.admin().clusterStatus()).view();
+    assertThat(view.awaitedDisks().stream().flatMap(disk -> view.nameOf(disk).stream()))
+        .containsExactly(witnesses.getLast().id());
+
+    cluster.giveUp(witnesses.getLast());
+    cluster.runFor(Duration.ofMinutes(1));
+
+    ClusterStatus status = cluster.await(cluster.admin().clusterStatus());
+    assertThat(status.isServing()).as("served").isTrue();
+    assertThat(status.underReplicated()).isZero();
+    assertThat(cluster.await(cluster.admin().listTopics())).containsExactly("arrivals");
+  }
+
+  /** The cluster had shrunk to three brokers, so the two that are emptied are a majority. */
+  @Test
+  void itCanBeRecoveredIfTheRestoredDiskIsLostAsWell() {
     Parts parts = takeBackAMove();
     List<SimBroker> witnesses = parts.witnesses();
     witnesses.getFirst().start();
