@@ -109,14 +109,10 @@ class DeletionTakenBackTest {
     bystanders.forEach(broker -> broker.machine().kill());
     cluster.runFor(Duration.ofSeconds(2));
     Drive.Copy backup = restored.machine().drive().copy();
-    // Or that witness would have the restored disk quarantined, and leave the vnode one replica.
-    cluster.world().cut(restored.machine(), witnesses.getLast().machine());
     firstHistory.run();
     cluster.runFor(Duration.ofSeconds(1));
     witnesses.forEach(broker -> broker.machine().kill());
     restored.machine().drive().restore(backup);
-    cluster.world().breakConnections(restored.machine(), witnesses.getLast().machine());
-    cluster.world().heal();
     restored.start();
     bystanders.forEach(SimBroker::start);
     cluster.runFor(Duration.ofSeconds(4));

@@ -70,11 +70,6 @@ class LagAfterALateRollbackTest {
     bystanders.forEach(SimBroker::start);
     cluster.runFor(WHILE);
     witnesses.stream().filter(replicasFor(topic)::contains).forEach(cluster::giveUp);
-    witnesses.stream()
-        .filter(not(replicasFor(topic)::contains))
-        .forEach(
-            each ->
-                cluster.world().partition(List.of(each.machine()), List.of(restored.machine())));
     witnesses.forEach(SimBroker::start);
     cluster.runFor(Duration.ofSeconds(30));
   }
