@@ -6,13 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.keel.cli.terminal.Deadline;
-import dev.keel.cli.terminal.ErrorReporter;
 import dev.keel.client.KeelClient;
 import dev.keel.client.Producer;
 import dev.keel.client.Reader;
 import dev.keel.client.Start;
 import dev.keel.common.Bytes;
-import dev.keel.common.ErrorCode;
 import dev.keel.common.Header;
 import dev.keel.common.NewRecord;
 import dev.keel.lab.benchmark.fleet.Folders;
@@ -25,7 +23,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -112,18 +109,11 @@ class OrphanCommandsIT {
     try (KeelClient client = connect();
         Reader reader = client.read("arrivals", Start.EARLIEST).join()) {
       while (all.isEmpty() || !all.getLast().value().equals(Bytes.utf8("end"))) {
-        try {
-          reader
-              .poll(10, TestProcess.PATIENCE)
-              .join()
-              .records()
-              .forEach(record -> all.add(record.toNewRecord()));
-        } catch (CompletionException failed) {
-          assertThat(ErrorReporter.is(failed, ErrorCode.POSSIBLE_GAP))
-              .as(failed::toString)
-              .isTrue();
-          reader.skipExpired().join();
-        }
+        reader
+            .poll(10, TestProcess.PATIENCE)
+            .join()
+            .records()
+            .forEach(record -> all.add(record.toNewRecord()));
       }
     }
     return all;

@@ -48,7 +48,6 @@ class BrokerStartupTest {
     cluster.othersThan(first).forEach(SimBroker::start);
     cluster.runFor(WHILE);
     cluster.giveUp(first);
-    cluster.acceptPossibleGaps();
 
     cluster.publish("arrivals", "a3");
     assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsExactly("a1", "a2", "a3");

@@ -100,7 +100,6 @@ class CopiedDirectoryTest {
     follower.start();
     cluster.runFor(WHILE);
     cluster.giveUp(writer);
-    cluster.acceptPossibleGaps();
 
     assertThatTheTwoServe();
   }

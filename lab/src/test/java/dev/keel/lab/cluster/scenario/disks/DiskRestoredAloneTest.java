@@ -59,7 +59,6 @@ class DiskRestoredAloneTest {
     cluster.giveUp(three.getLast());
 
     cluster.publish(TOPIC, "a2");
-    cluster.acceptPossibleGaps();
     assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1", "a2");
   }
 

@@ -86,7 +86,6 @@ class UnheardRestoreTest {
     if (!brokerReturns) {
       cluster.runFor(Duration.ofSeconds(10));
       cluster.giveUp(known);
-      cluster.acceptPossibleGaps();
     }
     cluster.runFor(Duration.ofSeconds(30));
     return topic;
