@@ -7,6 +7,7 @@ A figure in `README.md` or `docs/` must have its raw result here. The output of 
 |---|---|
 | `simulate.jsonl`, `chaos.jsonl` | The totals of `simulate --runs 1120` from each of 18 first seeds at 2b4c0f43, of later runs that name their commits, and of `chaos --brokers 5 --seconds 600` at 83427df0 |
 | [`outside-checks.md`](outside-checks.md) | Every run of [the independent checks](../../checks/README.md): its commit, seed, faults, counts and breaches |
+| [`changed-tests.md`](changed-tests.md) | The tests and checkers that changed after 9e5c7478, compared with their old forms |
 | [`original-reproductions.md`](original-reproductions.md) | The first reproductions of bugs 1 to 82, at 6652f934 |
 | `stalls-at-27925628.jsonl` | `bench --time-factor 0.5` on an otherwise idle virtual machine of 32 AMD EPYC cores. The host withheld 87 s of CPU time from seed 3, and under 10 s from the others |
 | `grow-and-drain/resize.txt` | Three runs of [`keel-lab resize`](../zones-load-and-drains.md#6-to-12-to-6-brokers), on an overloaded machine |

@@ -1,0 +1,23 @@
+# The tests that changed with the restart rule
+
+Each test and checker that was changed or deleted after 9e5c7478 was compared with its old form. Those not listed are as strict or stricter.
+
+| Test or checker | Verdict |
+|---|---|
+| 109, 229, 230; other provoked forks | A wait and then no loss, or the old story through `give-up`. Two stories had kept a witness away, and five had passed over `POSSIBLE_GAP`: tightened |
+| 248, `MoveTakenBackTest` | Looser: it emptied two disks, and passed while `give-up` did not end the wait. Since 366 it does, and the test demands it |
+| 304, 312, 326 | Their forks cannot arise, and `WitnessReturnsForARecoveryTest` fails if a second history takes a record |
+| 320, 328, 330, 336 | The same assertions. 330 declares its restore. 328's copy is now flagged unaudited by hand, and a scenario shows that brokers flag it |
+| Three deleted tests of a recovery after a rollback | Looser: nothing recovered a vnode beside a given-up disk. They are back, and found [460](../bugs/460-recovery-releases-a-given-up-disk.md) |
+| `SealOnFullDisksTest` | **Looser, and stays so.** After a power cut, [138](../bugs/138-seal-uses-up-the-reserve.md)'s seal and the range's reads wait for room. The rule demands it, and the guarantees list it. Each story has its power cut again |
+| 327's second case | Looser: it is Keel's own and open. Its expected failure is back |
+| 78, 317, 222, 223 | Limits that Kafka shares, or producers that follow the metadata and lose nothing |
+| The lag of a cursor that was taken back | The broker's refusal has a test again. `describeGroup`'s wording of it has none |
+| `MissedSplitTest` | Stricter: six of its eight layouts have the case, against one |
+| `SessionTimeoutTest` | 950 ms reaches the mark, and 900 ms keeps the assertion |
+| `LivenessWindows`, `AdmissionLog` | The one exception, for progress only. It takes a broker's word for a new tenure, and lasts until nothing is under-replicated, which can be after the admission |
+| The simulated operator | Gives up only a destroyed broker that a set awaits. The checker excuses no loss for it |
+| `MajorityLoss` | Skips a loss that would leave no majority of the roster |
+| The Raft fuzzer | A loss needs a trial that accepts one, and a jump. It leaves out one unsafe case with two bad disks, which [the model](../restart-rule-model.md) shows |
+| Tests that awaited a quarantine; promises D6 and X24 | Changed with 366: an old disk catches up. They await full replication |
+| `longest_waits` | As strict: a backlog has its own column, and still fails `--target` |
