@@ -65,6 +65,7 @@ import dev.keel.storage.RaftLogStore;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -201,9 +202,13 @@ final class ControlPlane implements RpcHandler {
             metadata.heapBytes());
 
     raft.onEmptied(() -> vnodes.host(view().map()));
-    var waits = new AwaitedDisksWatch(vnodes::awaitedDisks, membership::declareAwaited);
+    var waits =
+        new AwaitedDisksWatch(
+            () -> Stream.concat(membership.disksAwaitedToStart(), vnodes.awaitedDisks()),
+            membership::declareAwaited);
     loop.everyAligned(
-        AwaitedDisksWatch.PERIOD, () -> Optional.ofNullable(view).ifPresent(waits::sample));
+        AwaitedDisksWatch.PERIOD,
+        () -> Optional.ofNullable(membership.view()).ifPresent(waits::sample));
     membership.onChange(peerLog::update);
     membership.onChange(this::update);
     peers.listen(peerLog);
@@ -243,6 +248,7 @@ final class ControlPlane implements RpcHandler {
     if (view != null) {
       metrics.state().setView(self, view);
     }
+    Optional.ofNullable(membership.view()).ifPresent(now -> metrics.state().setAwaited(self, now));
     vnodes.sampleMetrics(done);
   }
 

@@ -80,6 +80,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -347,6 +348,10 @@ public final class Membership {
                 condition.degraded() || minorityDetector.inMinority() || tenureStart.isOverdue())
             .withAwaited(awaited)
             .withUnsureOfRevocations(revocations.isPending()));
+  }
+
+  public Stream<DiskId> disksAwaitedToStart() {
+    return rollbackCheck.awaitedDisks();
   }
 
   /** Gossips the silent disks that this broker's replica sets are waiting for. */

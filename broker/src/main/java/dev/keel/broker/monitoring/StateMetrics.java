@@ -70,15 +70,24 @@ public final class StateMetrics {
     brokers.labelValues("lost").set(map.roster().size() - kept.size());
     vnodes.set(map.ring().vnodes().size());
 
-    BrokerLiveness seen = view.liveness().get(self);
-    BrokerCondition condition = seen == null ? BrokerCondition.HEALTHY : seen.condition();
-    awaited.clear();
-    conditions.labelValues("waiting").set(condition.awaited().isEmpty() ? 0 : 1);
-    view.namesOf(condition.awaited()).forEach(name -> awaited.labelValues(name.value()).set(1));
+    BrokerCondition condition = conditionOf(self, view);
     conditions.labelValues("minority").set(view.inMinority() ? 1 : 0);
     conditions.labelValues("degraded").set(condition.degraded() ? 1 : 0);
     conditions.labelValues("full").set(condition.full() ? 1 : 0);
     conditions.labelValues("stopping").set(condition.stopping() ? 1 : 0);
+  }
+
+  /** A broker may wait before it serves by any view. */
+  public void setAwaited(DiskId self, ClusterView view) {
+    List<DiskId> disks = conditionOf(self, view).awaited();
+    awaited.clear();
+    conditions.labelValues("waiting").set(disks.isEmpty() ? 0 : 1);
+    view.namesOf(disks).forEach(name -> awaited.labelValues(name.value()).set(1));
+  }
+
+  private static BrokerCondition conditionOf(DiskId self, ClusterView view) {
+    BrokerLiveness seen = view.liveness().get(self);
+    return seen == null ? BrokerCondition.HEALTHY : seen.condition();
   }
 
   public void setLedVnodes(List<VnodeStatus> led) {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param suspected gossip suspects it, though it still counts as up
  * @param http where it serves HTTP, if it does
+ * @param tenure null until this boot has settled it
  */
 public record BrokerLiveness(
     DiskId disk,
@@ -16,7 +17,7 @@ public record BrokerLiveness(
     @Nullable Address http,
     BrokerCondition condition,
     boolean suspected,
-    Tenure tenure) {
+    @Nullable Tenure tenure) {
   /** The same, but not marked as degraded. */
   public BrokerLiveness withoutDegraded() {
     return new BrokerLiveness(

@@ -35,7 +35,13 @@ public record ClusterView(
   /** Exact for the broker that serves by this view. For any other it is only what gossip heard. */
   public Tenure tenureOf(DiskId disk) {
     BrokerLiveness seen = liveness.get(disk);
-    return seen == null ? Tenure.FIRST : seen.tenure();
+    return seen == null || seen.tenure() == null ? Tenure.FIRST : seen.tenure();
+  }
+
+  /** Whether a disk's latest boot has yet to tell if it may have lost writes. */
+  public boolean isUnsettled(DiskId disk) {
+    BrokerLiveness seen = liveness.get(disk);
+    return seen != null && seen.tenure() == null;
   }
 
   /**

@@ -1,7 +1,6 @@
 package dev.keel.protocol.cluster;
 
 import dev.keel.protocol.Tag;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,13 +75,6 @@ public record MemberState(
 
   public BrokerLiveness liveness() {
     return new BrokerLiveness(
-        disk(),
-        boot,
-        address(),
-        isUp(),
-        http,
-        condition,
-        health == Health.SUSPECT,
-        Objects.requireNonNullElse(tenure, Tenure.FIRST));
+        disk(), boot, address(), isUp(), http, condition, health == Health.SUSPECT, tenure);
   }
 }

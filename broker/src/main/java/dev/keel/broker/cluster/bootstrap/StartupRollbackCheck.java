@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -167,6 +168,13 @@ public final class StartupRollbackCheck {
     return state == State.PASSED || state == State.PASSED_BY_STAND_INS;
   }
 
+  /** The absent disks whose word this start needs, since it or a peer runs on an old copy. */
+  public Stream<DiskId> awaitedDisks() {
+    return state == State.WAITING && (isDisputed() || witness.areAnyBehind())
+        ? absentBrokers().map(Broker::disk)
+        : Stream.empty();
+  }
+
   /** The latest epoch of the map that this disk or a peer had when this boot began. */
   public long startEpoch() {
     return startEpoch;
@@ -296,10 +304,12 @@ public final class StartupRollbackCheck {
   }
 
   private List<BrokerId> absent() {
+    return absentBrokers().map(Broker::id).toList();
+  }
+
+  private Stream<Broker> absentBrokers() {
     return rosterPeers.others().stream()
-        .filter(peer -> !answered.contains(peer.id()) && !givenUp.contains(peer.disk()))
-        .map(Broker::id)
-        .toList();
+        .filter(peer -> !answered.contains(peer.id()) && !givenUp.contains(peer.disk()));
   }
 
   /** Peers that are behind count too, once no absent one is left that could make them most. */

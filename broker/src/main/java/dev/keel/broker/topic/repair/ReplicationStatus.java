@@ -36,6 +36,7 @@ public record ReplicationStatus(int underReplicated, Map<DiskId, Integer> lostDi
                     disk ->
                         clusterFitness.of(disk).isReachable()
                             && context.countsSealedCopiesOf(disk)),
+                context,
                 clusterFitness);
     Map<List<DiskId>, Integer> lacking = new LinkedHashMap<>();
     topics
@@ -81,10 +82,13 @@ public record ReplicationStatus(int underReplicated, Map<DiskId, Integer> lostDi
             range.placement().replicas().stream()
                 .filter(disk -> clusterFitness.of(disk).acceptsAppends())
                 .filter(disk -> range.placement().tenureOf(disk).equals(context.tenureOf(disk))),
+            context,
             clusterFitness);
   }
 
-  private static boolean areEnough(Stream<DiskId> copies, ClusterFitness clusterFitness) {
-    return clusterFitness.map().zoneRule().countSpread(copies) == ZoneRule.REPLICAS;
+  private static boolean areEnough(
+      Stream<DiskId> copies, TopicContext context, ClusterFitness clusterFitness) {
+    Stream<DiskId> settled = copies.filter(disk -> !context.view().get().isUnsettled(disk));
+    return clusterFitness.map().zoneRule().countSpread(settled) == ZoneRule.REPLICAS;
   }
 }
