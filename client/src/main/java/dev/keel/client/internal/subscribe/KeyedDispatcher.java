@@ -38,6 +38,9 @@ final class KeyedDispatcher {
     /** A record has used up one of its attempts, and is that much nearer the dead-letter topic. */
     void progressed();
 
+    /** A record took so long from its first attempt. The next one has not begun yet. */
+    void handledIn(Duration time);
+
     /**
      * The record has been handled, stored in the dead-letter topic, given back, or dropped as
      * unwanted.
@@ -260,6 +263,7 @@ final class KeyedDispatcher {
 
   private void handled(KeyQueue queue) {
     queue.tasks.getFirst().delivery().unhandled--;
+    owner.handledIn(Duration.ofNanos(continuations.loop().nanoTime() - queue.firstAttemptNanos));
     removeFirst(queue);
     dispatch();
   }

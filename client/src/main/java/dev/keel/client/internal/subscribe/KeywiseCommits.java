@@ -25,9 +25,11 @@ final class KeywiseCommits {
   /** Deliveries that are finished within this time need no such commit. */
   static final Duration PERIOD = Duration.ofSeconds(5);
 
+  /** So many take half of the steps that a cursor may have in a topic. */
+  static final int MAX_KEYS = 4_096;
+
   private static final Duration AGE_IN_A_REBALANCE = Duration.ofSeconds(1);
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(1);
-  private static final int MAX_KEYS = 2_048;
 
   private final LoopContinuations continuations;
   private final GroupConsumer consumer;

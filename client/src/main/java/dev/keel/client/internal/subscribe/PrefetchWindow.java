@@ -17,10 +17,13 @@ final class PrefetchWindow {
   private static final Duration GROW_BELOW = Duration.ofMillis(500);
   private static final Duration SHRINK_ABOVE = Duration.ofSeconds(1);
 
+  /** Long queues on more keys could not be given back, so a rebalance would wait for them. */
+  private static final int MAX_KEYS_SOUGHT = KeywiseCommits.MAX_KEYS - MAX_POLL_RECORDS;
+
   /** About the heap that a queued record takes beside its own bytes. */
   private static final int RECORD_OVERHEAD_BYTES = 176;
 
-  private final int concurrency;
+  private final int keysSought;
   private final PrefetchBudget budget;
   private int limit;
   private int records;
@@ -28,7 +31,7 @@ final class PrefetchWindow {
   private boolean closed;
 
   PrefetchWindow(int concurrency, PrefetchBudget budget) {
-    this.concurrency = concurrency;
+    this.keysSought = Math.min(concurrency, MAX_KEYS_SOUGHT);
     this.budget = budget;
     this.limit = concurrency;
   }
@@ -41,7 +44,7 @@ final class PrefetchWindow {
     // The runs ahead are taken to be as long as those that are here.
     long forIdleHandlers =
         budget.allowsMoreThan(bytes)
-            ? (long) (concurrency - keys) * Math.max(1, records / Math.max(1, keys))
+            ? (long) (keysSought - keys) * Math.max(1, records / Math.max(1, keys))
             : 0;
     return Math.clamp(Math.max(usual, forIdleHandlers), 0, MAX_POLL_RECORDS);
   }

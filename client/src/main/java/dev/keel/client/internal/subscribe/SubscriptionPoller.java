@@ -17,8 +17,11 @@ final class SubscriptionPoller implements KeyedDispatcher.Owner {
   private static final Duration POLL_BACKOFF = Duration.ofSeconds(1);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
-  /** A stop begins no record after this, so that quick handlers have returned when it commits. */
-  private static final Duration LAST_BEGINNING = Duration.ofSeconds(4);
+  /**
+   * A stop begins no record that is likely to end after this, so that the handlers have returned
+   * when it commits.
+   */
+  private static final Duration LAST_END = Duration.ofSeconds(4);
 
   private static final Duration TICK = Duration.ofMillis(100);
 
@@ -45,6 +48,7 @@ final class SubscriptionPoller implements KeyedDispatcher.Owner {
   private final Deferred progressCheck;
   private State state = State.RUNNING;
   private @Nullable Throwable failure;
+  private long stoppedNanos;
   private boolean polling;
   private boolean ticking;
   private boolean stuck;
@@ -80,7 +84,8 @@ final class SubscriptionPoller implements KeyedDispatcher.Owner {
   void stop() {
     if (state == State.RUNNING) {
       state = State.DRAINING;
-      continuations.loop().schedule(LAST_BEGINNING, this::beginNoMore);
+      stoppedNanos = continuations.loop().nanoTime();
+      continuations.loop().schedule(LAST_END, this::beginNoMore);
       continuations.loop().schedule(DRAIN_TIMEOUT, this::leave);
       progressCheck.request();
     }
@@ -101,6 +106,15 @@ final class SubscriptionPoller implements KeyedDispatcher.Owner {
   @Override
   public void progressed() {
     member.noteProgress();
+  }
+
+  /** The next record is taken to need as long as the last. */
+  @Override
+  public void handledIn(Duration time) {
+    if (state == State.DRAINING
+        && time.plusNanos(continuations.loop().nanoTime() - stoppedNanos).compareTo(LAST_END) > 0) {
+      beginNoMore();
+    }
   }
 
   @Override

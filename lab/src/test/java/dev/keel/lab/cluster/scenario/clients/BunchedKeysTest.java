@@ -51,6 +51,8 @@ class BunchedKeysTest {
   private final BitSet begun = new BitSet();
   private int repeatedOrOutOfOrder;
   private int published;
+  private Duration handling = HANDLING;
+  private int keys = 1_000;
 
   @ParameterizedTest(name = "runs of {0}")
   @ValueSource(ints = {1, 20, 50, 100, 1_000})
@@ -89,6 +91,42 @@ class BunchedKeysTest {
     assertThat(begunBy).containsKey(second);
     awaitAllCommitted();
     assertThat(repeatedOrOutOfOrder).isZero();
+  }
+
+  /** Each run takes 50 s, and there is one for every handler. */
+  @ParameterizedTest(name = "{0} handlers")
+  @ValueSource(ints = {3_000, 10_000})
+  void aRebalanceDoesNotWaitForTheRunsOfThousandsOfKeys(int handlers) {
+    handling = Duration.ofSeconds(2);
+    keys = handlers;
+    cluster.createTopic("arrivals", TopicSettings.DEFAULT.withMinRanges(2));
+    publish(25 * handlers, 25, 8);
+    subscribe(cluster.newClient(), handlers);
+    cluster.runFor(Duration.ofSeconds(8));
+
+    SimClient second = cluster.newClient();
+    subscribe(second, handlers);
+    cluster.runFor(Duration.ofSeconds(4));
+
+    assertThat(begunBy).containsKey(second);
+    awaitAllCommitted();
+    assertThat(repeatedOrOutOfOrder).isZero();
+  }
+
+  /** A record that was begun in the stop's third second would outlast it. */
+  @ParameterizedTest(name = "after {0} s")
+  @ValueSource(ints = {7, 8, 9})
+  void aStopInTheMiddleOfTheRunsCutsOffNoSlowHandler(int seconds) {
+    handling = Duration.ofMillis(2_900);
+    cluster.createTopic("arrivals");
+    publish(200, 50, 8);
+    Subscriber first = subscribe(cluster.newClient(), 16);
+    cluster.runFor(Duration.ofSeconds(seconds));
+
+    cluster.await(first.stop());
+
+    assertThat(running).isEmpty();
+    assertThat(lag()).isEqualTo(published - begun.cardinality());
   }
 
   /** Another member has used up the cursor's steps, among keys that have no records. */
@@ -218,7 +256,7 @@ class BunchedKeysTest {
       sent.add(
           producer.send(
               "arrivals",
-              new NewRecord(Bytes.utf8("v" + published / run % 1_000), value, Map.of())));
+              new NewRecord(Bytes.utf8("v" + published / run % keys), value, Map.of())));
       if (sent.size() * bytes >= 1 << 20 || i == records - 1) {
         sent.forEach(cluster::await);
         sent.clear();
@@ -248,7 +286,7 @@ class BunchedKeysTest {
     client
         .loop()
         .schedule(
-            HANDLING,
+            handling,
             () -> {
               running.remove(key);
               attempt.complete(Done.DONE);
