@@ -74,7 +74,7 @@ public final class ClusterCommands {
         throw new CommandException(
             "The cluster is formed but not yet serving: watch keel cluster status.");
       }
-      show(admin.clusterStatus().join());
+      show(admin, admin.clusterStatus().join());
     }
   }
 
@@ -87,14 +87,14 @@ public final class ClusterCommands {
               paramLabel = "DURATION",
               description = "Wait until there is no problem, and fail if there still is one then.")
           @Nullable Duration wait) {
-    if (wait == null) {
-      show(server.ask(ClusterAdmin::clusterStatus));
-      return;
-    }
     try (InternalClient client = server.connect()) {
-      ClusterStatus status = new HealthWatch(client.clusterAdmin()).await(Deadline.after(wait));
-      show(status);
-      if (!HealthWatch.problems(status).isEmpty()) {
+      ClusterAdmin admin = client.clusterAdmin();
+      ClusterStatus status =
+          wait == null
+              ? admin.clusterStatus().join()
+              : new HealthWatch(admin).await(Deadline.after(wait));
+      show(admin, status);
+      if (wait != null && !HealthWatch.problems(status).isEmpty()) {
         throw new CommandException("The cluster still has problems: stop no other broker.");
       }
     }
@@ -219,7 +219,9 @@ public final class ClusterCommands {
     }
   }
 
-  private void show(ClusterStatus status) {
-    output.print(ClusterJson.of(status), StatusReports.cluster(status));
+  private void show(ClusterAdmin admin, ClusterStatus status) {
+    output.print(
+        ClusterJson.of(status),
+        StatusReports.cluster(status, StoppedGroups.find(admin.search(), status)));
   }
 }

@@ -37,7 +37,7 @@ import java.util.stream.Stream;
 final class StatusReports {
   private StatusReports() {}
 
-  static String cluster(ClusterStatus status) {
+  static String cluster(ClusterStatus status, List<ClusterProblem> ofGroups) {
     ClusterView view = status.view();
     int vnodes = view.map().ring().vnodes().size();
     TextTable facts =
@@ -75,7 +75,7 @@ final class StatusReports {
         + brokers
         + orphans(json.orphanedTails())
         + "\n"
-        + problems(json.problems());
+        + problems(Stream.concat(json.problems().stream(), ofGroups.stream()).toList());
   }
 
   /** A vnode with no leader reports nothing, which must not read as if its topics were gone. */

@@ -115,6 +115,23 @@ class CommandLineIT {
     assertThat(keel("group describe team").sentence(1)).contains("team");
   }
 
+  @Test
+  void theStatusNamesAGroupThatRetentionHasStoppedButDoesNotWaitForIt() {
+    fill("brief", 10);
+    keel("consume brief --group overtaken --max 1").lines();
+    keel("topic alter brief --retention 6s").lines();
+
+    Pattern named = Pattern.compile("! Groups that are stopped, .*overtaken");
+    assertThat(
+            Deadline.after(TestProcess.PATIENCE)
+                .await(() -> named.matcher(keel("cluster status").stdout()).find()))
+        .isTrue();
+    assertThat(keel("cluster status --wait 30s").lines()).anyMatch(named.asPredicate());
+
+    keel("group delete overtaken").lines();
+    assertThat(keel("cluster status").stdout()).doesNotContain("overtaken");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"INT", "TERM"})
   void anInterruptedMemberCommitsAndLeaves(String signal) {
