@@ -5,6 +5,7 @@ import type { TopicLag, TopicSize } from "./descriptions.js";
 import { hasCode, KeelError } from "./errors.js";
 import { Membership } from "./membership.js";
 import { Admin, Keel } from "./methods.js";
+import { tooOldFor } from "./old-brokers.js";
 import { Pace } from "./pace.js";
 import { Producer } from "./producer.js";
 import { type Batch, batchOf, DEFAULT_PAGE_RECORDS } from "./records.js";
@@ -76,7 +77,11 @@ export class Client {
 
   /** Measures a group's lag in each topic that any of its members has ever read. */
   async lag(group: string): Promise<TopicLag[]> {
-    return (await this.#brokers.call(Admin.DescribeGroup, { name: group })).topicLags;
+    const { topics, topicLags } = await this.#brokers.call(Admin.DescribeGroup, { name: group });
+    if (topics.length > 0 && topicLags.length === 0) {
+      throw tooOldFor("the lag in each topic");
+    }
+    return topicLags;
   }
 
   producer(topic: string): Producer {

@@ -2,9 +2,10 @@ import { randomUUID } from "node:crypto";
 import { setImmediate as nextTurn } from "node:timers/promises";
 import type { Brokers } from "./brokers.js";
 import { afterUnknownAttempt, KeelError } from "./errors.js";
-import type { NewRecord } from "./generated/keel/v1/NewRecord.js";
+import type { Topic__Output } from "./generated/keel/v1/Topic.js";
 import { Admin, Keel } from "./methods.js";
-import { headerBytesOf, messageOf, type NewHeaders, type SendOptions } from "./new-record.js";
+import { headerBytesOf, messageOf, type NewHeaders, type RecordMessage, type SendOptions } from "./new-record.js";
+import { plainRecord } from "./old-brokers.js";
 import { RequestStream } from "./request-stream.js";
 
 const MAX_RECORD_BYTES = 8 << 20;
@@ -16,7 +17,7 @@ const OVERHEAD_BYTES = 100;
 const IDLE_CALL_MS = 1000;
 
 interface PendingRecord {
-  record: NewRecord;
+  record: RecordMessage;
   bytes: number;
   resolve(id: string | undefined): void;
   reject(error: unknown): void;
@@ -37,8 +38,8 @@ export class Producer {
   readonly #topic: string;
   readonly #name = randomUUID();
   readonly #onClose: () => void;
-  /** Quoted in each request, so that a topic that was made again takes no resend. */
-  #topicId?: string;
+  /** Its id is quoted in each request, so that a topic that was made again takes no resend. */
+  #described?: Topic__Output;
   #sequence = 0;
   #bufferedBytes = 0;
   #closed = false;
@@ -133,7 +134,7 @@ export class Producer {
 
   /** An attempt may take only the batch's first part. Each record keeps its number. */
   async #publish(batch: PendingRecord[]): Promise<void> {
-    let idIsOld = this.#topicId !== undefined;
+    let idIsOld = this.#described !== undefined;
     let conflict = false;
     let most = batch.length;
     // How many of the remaining records an earlier attempt has carried, and so may have stored.
@@ -142,26 +143,29 @@ export class Producer {
       const head = { topic: this.#topic, producer: this.#name, sequence: this.#sequence };
       let part = batch;
       try {
-        this.#topicId ??= (await this.#brokers.call(Admin.DescribeTopic, { name: this.#topic })).id;
+        this.#described ??= await this.#brokers.call(Admin.DescribeTopic, { name: this.#topic });
+        const { id: topicId, wholeRecords } = this.#described;
         const { ids } = await this.#stream.exchange((pace) => {
           part = firstPartOf(batch.slice(0, most), pace.limit(BATCH_BYTES));
+          const records = part.map(({ record }) => (wholeRecords ? record : plainRecord(record)));
           offered = Math.max(offered, part.length);
-          const records = part.map((pending) => pending.record);
-          return { ...head, topicId: this.#topicId, records };
+          return { ...head, topicId, records };
         });
         part.forEach((pending, i) => pending.resolve(ids[i] || undefined));
       } catch (error) {
         this.#stream.endCall();
         if (error instanceof KeelError) {
           offered = error.outcome === "refused" ? offeredBefore : offered;
-          if (error.code === "CONFLICT") {
-            // The topic may have been made again. Only what was never stored may follow it.
+          if (error.code === "CONFLICT" || error.code === "UNSUPPORTED") {
+            // The topic may have been made again, or its brokers upgraded.
+            // Only what was never stored may follow it.
             conflict = true;
             if (idIsOld && offered === 0) {
-              [this.#topicId, idIsOld] = [undefined, false];
+              [this.#described, idIsOld] = [undefined, false];
               continue;
             }
-          } else if (error.code === "TOO_LARGE" && part.length > 1) {
+          }
+          if ((error.code === "TOO_LARGE" || error.code === "UNSUPPORTED") && part.length > 1) {
             most = part.length >> 1; // This finds the record at fault, and spares the others.
             continue;
           } else if (error.transient) {
@@ -177,7 +181,7 @@ export class Producer {
       most = Math.min(2 * most, batch.length);
     }
     if (conflict) {
-      this.#topicId = undefined;
+      this.#described = undefined;
     }
   }
 }

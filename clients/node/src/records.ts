@@ -40,6 +40,10 @@ export function batchOf({ records, cursor }: Page__Output): Batch {
 
 function recordOf(message: Record__Output): KeelRecord {
   if (message.headerList.length === 0) {
+    // An old broker does not know `headerListOnly`.
+    for (const name in message.headers) {
+      message.headerList.push({ name, value: Buffer.from(message.headers[name]) });
+    }
     return message as KeelRecord;
   }
   const texts: Record<string, string> = {};

@@ -21,12 +21,13 @@ export class RequestStream<Request, Response> {
   /** Each attempt asks `request` for a message that suits the pace. */
   exchange(request: (pace: Pace) => Request, waitMs = 0, stop?: AbortSignal): Promise<Response> {
     const attempt = async (channel: Channel) => {
+      const message = request(this.#pace);
       if (this.#call?.channel !== channel) {
         this.endCall();
         this.#call = this.#brokers.open(channel, this.#method);
       }
       try {
-        this.#call.send(request(this.#pace), false);
+        this.#call.send(message, false);
         return await this.#pace.transfer(this.#call.next(waitMs), waitMs);
       } catch (error) {
         this.endCall();

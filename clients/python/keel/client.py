@@ -11,6 +11,7 @@ from .brokers import DEFAULT_PAGE_RECORDS, Brokers
 from .consumer import Consumer
 from .descriptions import TopicLag, TopicSize
 from .errors import from_rpc
+from .old_brokers import too_old_for
 from .pace import Pace
 from .producer import Producer
 from .records import Batch
@@ -57,6 +58,8 @@ class Client:
     def lag(self, group: str) -> list[TopicLag]:
         """Measures a group's lag in each topic that any of its members has ever read."""
         found = self._brokers.call("Admin.DescribeGroup", keel_pb2.Name(name=group))
+        if found.topics and not found.topic_lags:
+            raise too_old_for("the lag in each topic")
         return [
             TopicLag(lag.topic, lag.members, lag.records, lag.ms, lag.estimated, lag.stopped)
             for lag in found.topic_lags

@@ -9,6 +9,7 @@ from typing import Iterable, Mapping, NamedTuple, Optional, Union
 
 from . import keel_pb2
 from .errors import KeelError
+from .old_brokers import plain_record
 from .pace import Pace
 from .times import millis_of
 
@@ -53,6 +54,7 @@ class Producer:
     def __init__(self, brokers, topic: str):
         self._brokers = brokers
         self._head = keel_pb2.ProduceRequest(topic=topic, producer=uuid.uuid4().hex, sequence=0)
+        self._whole_records = False
         self._changed = threading.Condition()
         self._queue = deque()
         self._buffered_bytes = 0
@@ -157,10 +159,14 @@ class Producer:
             nonlocal part, offered
             if not self._head.topic_id:
                 name = keel_pb2.Name(name=self._head.topic)
-                self._head.topic_id = self._brokers.call_once(channel, _DESCRIBE, name).id
-            part = batch[: min(most, _count_within(self._pace.limit(_BATCH_BYTES), batch))]
+                topic = self._brokers.call_once(channel, _DESCRIBE, name)
+                self._head.topic_id, self._whole_records = topic.id, topic.whole_records
+            part = batch[: _count_within(self._pace.limit(_BATCH_BYTES), batch[:most])]
+            records = [pending.record for pending in part]
+            if not self._whole_records:
+                records = list(map(plain_record, records))
             offered = max(offered, len(part))
-            request = keel_pb2.ProduceRequest(records=[pending.record for pending in part])
+            request = keel_pb2.ProduceRequest(records=records)
             request.MergeFrom(self._head)
             with self._pace.transfer():
                 return self._brokers.call_once(channel, "Keel.Produce", request)
@@ -176,13 +182,14 @@ class Producer:
             if isinstance(error, KeelError):
                 if error.outcome == "refused":
                     offered = offered_before
-                if error.code == "CONFLICT":
-                    # The topic may have been made again. Only what was never stored may follow it.
+                if error.code in ("CONFLICT", "UNSUPPORTED"):
+                    # The topic may have been made again, or its brokers upgraded.
+                    # Only what was never stored may follow it.
                     conflict = True
                     if id_is_old and not offered:
                         self._head.topic_id, id_is_old = "", False
                         continue
-                if error.code == "TOO_LARGE" and len(part) > 1:
+                if error.code in ("TOO_LARGE", "UNSUPPORTED") and len(part) > 1:
                     most = len(part) // 2  # This finds the record at fault, and spares the others.
                     continue
                 if error.transient:

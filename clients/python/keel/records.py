@@ -46,6 +46,9 @@ def _record_of(m: Any) -> Record:
                 texts[name] = value.decode()
             except (AttributeError, UnicodeDecodeError):  # It is null, or binary.
                 texts.pop(name, None)
+    elif m.headers:  # An old broker does not know `header_list_only`.
+        texts.update(m.headers)
+        record.header_list = [(name, text.encode()) for name, text in texts.items()]
     if m.tombstone:
         record.tombstone = True
     if m.HasField("event_time"):

@@ -116,6 +116,7 @@ record AdminService(ClusterAdmin admin) {
     return Topic.newBuilder()
         .setName(topic.name().value())
         .setId(Long.toHexString(topic.id().value()))
+        .setWholeRecords(true)
         .setMinRanges(settings.minRanges())
         .setRetentionMs(settings.retentionMillis())
         .setRetentionBytes(settings.retentionBytes())

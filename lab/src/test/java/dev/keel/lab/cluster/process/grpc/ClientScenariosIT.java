@@ -184,7 +184,7 @@ class ClientScenariosIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"client.test", "progress.test", "records.test"})
+  @ValueSource(strings = {"client.test", "old-brokers.test", "progress.test", "records.test"})
   void theNodeClientsOwnTestsPass(String file) {
     var node = ClientRuntime.NODE;
 
@@ -192,7 +192,7 @@ class ClientScenariosIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"test_client", "test_progress", "test_records"})
+  @ValueSource(strings = {"test_client", "test_old_brokers", "test_progress", "test_records"})
   void thePythonClientsOwnTestsPass(String file) {
     var python = ClientRuntime.PYTHON;
 
