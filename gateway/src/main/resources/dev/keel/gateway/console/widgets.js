@@ -5,9 +5,9 @@ import { count } from "./format.js";
 
 export const PAGE_SIZE = 50;
 
-export const topicLink = (name) => h("a", { href: `#/topics/${encodeURIComponent(name)}` }, name);
+export const topicLink = (name) => h("a.name-link", { href: `#/topics/${encodeURIComponent(name)}` }, name);
 
-export const groupLink = (name) => h("a", { href: `#/groups/${encodeURIComponent(name)}` }, name);
+export const groupLink = (name) => h("a.name-link", { href: `#/groups/${encodeURIComponent(name)}` }, name);
 
 export const brokerLink = (id) =>
   id ? h("a.quiet", { href: `#/brokers?id=${encodeURIComponent(id)}` }, id) : muted("none");

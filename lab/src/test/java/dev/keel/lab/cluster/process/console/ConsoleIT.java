@@ -98,6 +98,26 @@ class ConsoleIT {
   }
 
   @Test
+  @Order(2)
+  void theLongestNameHidesNoColumnAndOpensItsTopic() {
+    String name = "_long" + "x".repeat(244);
+    String path = httpScript.topic(name, 1);
+    BROWSER.open(ORIGIN + "/console/#/topics");
+    BROWSER.awaitText(FIRST_COLUMN, name);
+
+    assertThat(
+            BROWSER.run(
+                "const e = document.querySelector('.scroller'); return e.scrollWidth - e.clientWidth"))
+        .isEqualTo(0L);
+    BROWSER.click(name);
+    BROWSER.awaitText("h1", name);
+    assertThat(scriptErrors()).isEmpty();
+
+    BROWSER.open(ORIGIN);
+    httpScript.ask("DELETE " + path).ok();
+  }
+
+  @Test
   @Order(3)
   void topicsAreSearchedAndPaged() {
     List<String> names = IntStream.range(100, 160).mapToObj(i -> "fleet-" + i).toList();
