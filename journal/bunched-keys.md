@@ -34,9 +34,14 @@ After 14 s a second member joined, and "rebalance" is the time to its first reco
 
 A rebalance takes two ticks of the subscription. With a tick of 250 ms it took 0.4 to 0.9 s, so the tick is 100 ms. Where the old build took under 0.1 s, it had probably fetched nothing of the range that moved.
 
+## What the first version missed
+
+- It looked for a key for every handler, but committed at most 2,048 keys by themselves. With 3,000 handlers a rebalance so waited for the runs. It now commits up to 4,096, and stops looking one poll short of that.
+- A stop began records for 4 s of its 5, and now there are always some to begin. Handlers of 2.9 s were cut off in two stops of three. It now begins none that would end after 4 s, judging by the last one.
+
 ## Limits
 
 - Runs that do not fit in 64 MiB leave handlers idle. A topic with fewer keys than handlers fills that memory for nothing, so the budget is the client's, and no subscription takes more than it leaves free.
-- Each key with a queue takes two steps of the committed cursor: 32 bytes of [the vnode's budget](bugs/69-fine-cursors.md), until the runs end. A cursor has at most 16,384 steps in a topic. A member that is refused falls back on the first option.
+- Each key with a queue takes two steps of the committed cursor: 32 bytes of [the vnode's budget](bugs/69-fine-cursors.md), until the runs end. A cursor has at most 16,384 steps in a topic. A member that is refused falls back on the first option, so its rebalance can wait far longer than at 9e5c7478.
 - Meanwhile the cursor's text is kilobytes long, and the group's lag may be an estimate.
 - The history checker knows only whole deliveries, so `simulate` covers the looking ahead, and not these commits.
