@@ -49,8 +49,9 @@ final class Operator {
     return last;
   }
 
+  /** Waits for the cluster's own health, which a stopped group does not affect. */
   void awaitHealth() {
-    awaitOutput("cluster status", "No problems found.");
+    awaitOutput("cluster status --json", "\"problems\":[]");
   }
 
   /** Kills brokers, and empties their directories. */
