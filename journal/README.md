@@ -134,6 +134,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Testing and measuring
 
 - [Simulator](simulator.md): disk calls block, and a crash can fall between any two.
+- [Restores in the simulation](restores-in-simulation.md): any disk, at any moment, and what the seeds then found.
 - [Marks](marks.md): a test of a race proves that it reached its branch.
 - [Test time](test-time.md): process tests run five at a time, the longest first; what JDK 21 and 2 cores showed.
 - [Aiming faults](aiming-faults.md): faults are triggered by messages on the wire, with no hooks in the broker.

@@ -1,0 +1,26 @@
+# Restores in the simulation, with no excuse
+
+## Problem
+
+`simulate` rolled a disk back only after 2.5 quiet seconds, so it could not show the losses of [bug 109](bugs/109-rollback-without-a-witness.md). No harness deleted a
+machine's files in memory, so under the restart rule none would have met a start without a proof.
+
+## What was built
+
+A disk now goes back to any earlier moment, amid any faults, with or without its machine's memory, or with a stale proof. Chance seldom arranges
+that the restored disk held one of only two copies while the other is away, so one fault does that on purpose. Before the rule, 5 of the first 60 seeds lost or
+contradicted acknowledged records, and 75 s of `checks/outside` lost 520. A seed has about 12 starts without a proof.
+
+The checker has one new exception, for a broker that is away while another is unadmitted. That span ends at a status with nothing
+under-replicated, and not after a fixed time, which would have excused waits after the admission too. It is a history line of its own and not a fault, since
+a fault of a broker relaxes other promises.
+
+## What the seeds found once the rule was in
+
+| Showed | Cause | Considered, and not done | Done |
+|---|---|---|---|
+| Live members were told `UNKNOWN_MEMBER` (2 of 120 seeds) | One wiped disk and a power cut make a vnode's terms jump, and the jump dropped all members | Excusing it like a recovery. Giving each member its keys anew, a state that the library never otherwise meets | Only the generation jumps. A member whose release was really lost reads those keys from the committed cursor |
+| A named producer's resend was told *unknown* for ever | Every seal that needed an empty disk raised each name's floor | Doubting only after a give-up, which calls a lost record a duplicate beside an empty stand-in. Evidence for each name, which costs memory for each | One position for each active segment: how far reports rely on it |
+| Members left and joined again (2 of 300) | A restored disk lacked a boot that only clients had seen, which they took for a restore of the cluster | Remembering only a boot that had answered: a starting broker answers for routes too | A client is told a boot once it has passed its check |
+| A drain never ended (5 of 3,000) | A given-up disk's unaudited tails counted as segments to drain | Counting them only once it is back: a vnode that had not heard of its return would release it | They have their own field in a vnode's status |
+| A full cluster deleted nothing after a power cut (1 of 3,000) | One broker had room for a second, all idle writers were rolled to it, and that used up another's reserve. Every set then waited for that one | | A full writer moves only if two brokers have room |
