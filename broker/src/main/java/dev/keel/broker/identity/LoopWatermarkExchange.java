@@ -1,5 +1,6 @@
 package dev.keel.broker.identity;
 
+import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.DiskHistory;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.runtime.rpc.WatermarkExchange;
@@ -17,7 +18,7 @@ final class LoopWatermarkExchange implements WatermarkExchange {
   private final PeerWatermarks received = new PeerWatermarks();
 
   private @Nullable FlushWatermark own;
-  private boolean restoredAlone;
+  private @Nullable Boot restoredAloneThrough;
 
   LoopWatermarkExchange(DiskIdentity identity, LongSupplier journalUnits) {
     this.identity = identity;
@@ -48,12 +49,12 @@ final class LoopWatermarkExchange implements WatermarkExchange {
   }
 
   @Override
-  public boolean wasRestoredAlone() {
-    return restoredAlone;
+  public boolean wasLostAlone(Boot boot) {
+    return restoredAloneThrough != null && !boot.isAfter(restoredAloneThrough);
   }
 
-  void noteRestoredAlone() {
-    restoredAlone = true;
+  void noteRestoredAloneThrough(@Nullable Boot lost) {
+    restoredAloneThrough = lost;
   }
 
   /** From now on, the watermark that is sent is at least this many units. */

@@ -1,5 +1,6 @@
 package dev.keel.broker.identity;
 
+import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.DiskHistory;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
@@ -7,10 +8,12 @@ import dev.keel.runtime.Disk;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.rpc.WatermarkExchange;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends this broker's flush watermark to its peers and remembers theirs, for the startup rollback
@@ -37,6 +40,7 @@ public final class WatermarkTracker {
   /** Those of rollbacks that no longer count as such. The audit of tails may still need them. */
   private final PeerWatermarks settled = new PeerWatermarks();
 
+  private @Nullable Boot restoredAloneThrough;
   private long collections;
   private boolean publishing;
   private boolean unsaved;
@@ -52,6 +56,8 @@ public final class WatermarkTracker {
     this.onControl = new LoopWatermarkExchange(identity, control.journalUnits());
     this.onData = new LoopWatermarkExchange(identity, data.journalUnits());
     files.watermarks().forEach(peerWatermarks::add);
+    restoredAloneThrough = files.restoredAloneThrough();
+    onData.noteRestoredAloneThrough(restoredAloneThrough);
     loop.execute(() -> loop.everyAligned(COLLECTION_PERIOD, this::tick));
   }
 
@@ -93,9 +99,23 @@ public final class WatermarkTracker {
     unsaved = true;
   }
 
-  /** The cluster has lost nothing, so this boot tells no client of a restore. */
-  public void noteRestoredAlone() {
-    data.loop().execute(onData::noteRestoredAlone);
+  public @Nullable Boot latestBootOf(DiskId peer) {
+    return Stream.concat(settled.of(peer).stream(), peerWatermarks.of(peer).stream())
+        .map(FlushWatermark::boot)
+        .max(Comparator.comparingLong(Boot::value))
+        .orElse(null);
+  }
+
+  /**
+   * The cluster has lost nothing with this disk's boots up to that one. It is saved at once, since
+   * the peers soon forget the rollback, and a client may ask any later boot.
+   */
+  public void noteRestoredAloneThrough(Boot lost) {
+    if (restoredAloneThrough == null || lost.isAfter(restoredAloneThrough)) {
+      restoredAloneThrough = lost;
+      data.loop().execute(() -> onData.noteRestoredAloneThrough(lost));
+      write();
+    }
   }
 
   public void forgetPeers() {
@@ -139,15 +159,19 @@ public final class WatermarkTracker {
   }
 
   private void save() {
-    if (saving || !unsaved) {
-      return;
+    if (!saving && unsaved) {
+      write();
     }
+  }
+
+  private void write() {
+    Boot through = restoredAloneThrough;
     List<FlushWatermark> watermarks = peerWatermarks.all();
     unsaved = false;
     saving = true;
     diskLoop.execute(
         () -> {
-          boolean saved = files.save(watermarks);
+          boolean saved = files.save(watermarks, through);
 
           loop.execute(
               () -> {

@@ -8,6 +8,7 @@ import dev.keel.protocol.Tag;
 import dev.keel.protocol.access.AccessList;
 import dev.keel.protocol.access.AccessPolicy;
 import dev.keel.protocol.access.AccessToken;
+import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterId;
@@ -125,6 +126,7 @@ public sealed interface ClusterRequest<R> extends Request<R> {
      * @param neverHadCaller whether the peer's map is later, and has never had the caller's disk
      * @param fencedSince the epoch by which a recovery had given up the caller's disk, if the
      *     peer's watermarks show it to be that very disk; or zero
+     * @param latestBoot the caller's highest that the peer has heard of
      */
     public record Verdict(
         BrokerId peer,
@@ -134,7 +136,8 @@ public sealed interface ClusterRequest<R> extends Request<R> {
         long sinceRemovalNanos,
         boolean onRoster,
         boolean neverHadCaller,
-        long fencedSince) {}
+        long fencedSince,
+        @Nullable Boot latestBoot) {}
 
     public enum Finding {
       @Tag(0)

@@ -322,7 +322,7 @@ public final class ServerConnection implements Connection.Handler {
             && seen != null
             && seen.disk().equals(self)
             && history.isBehind(seen)
-            && !watermarks.wasRestoredAlone();
+            && !watermarks.wasLostAlone(seen.boot());
     if (restored && watermarks.own() == null) {
       onClosed();
       return;

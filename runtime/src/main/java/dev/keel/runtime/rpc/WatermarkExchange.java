@@ -1,5 +1,6 @@
 package dev.keel.runtime.rpc;
 
+import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.DiskHistory;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.wire.Frame;
@@ -43,8 +44,10 @@ public interface WatermarkExchange {
     return null;
   }
 
-  /** Whether a serving peer has found this disk to be behind, and most others not. */
-  default boolean wasRestoredAlone() {
+  /**
+   * Whether a serving peer has found that this disk lost the boot while most others lost nothing.
+   */
+  default boolean wasLostAlone(Boot boot) {
     return false;
   }
 

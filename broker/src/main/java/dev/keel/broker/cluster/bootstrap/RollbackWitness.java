@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -145,6 +146,14 @@ public final class RollbackWitness {
         != null;
   }
 
+  @Nullable Boot latestBootOf(DiskId disk) {
+    return watermarks.latestBootOf(disk);
+  }
+
+  void noteRestoredAloneThrough(Boot lost) {
+    watermarks.noteRestoredAloneThrough(lost);
+  }
+
   boolean needsWordOf(DiskId disk) {
     return areAnyBehind() && !isBehind(disk) && !soundSince.contains(disk);
   }
@@ -170,7 +179,6 @@ public final class RollbackWitness {
    * Until an old copy has served, its watermarks may be of rollbacks that its peers have settled.
    */
   void noteOwnRollback(boolean hasServed) {
-    watermarks.noteRestoredAlone();
     if (!hasServed) {
       watermarks.forgetPeers();
       behind.clear();

@@ -1,6 +1,7 @@
 package dev.keel.broker.cluster.bootstrap;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.keel.broker.cluster.map.ClusterMapStore;
 import dev.keel.broker.identity.DiskIdentity;
@@ -240,7 +241,8 @@ public final class StartupRollbackCheck {
                     lastRemovalNanos == null ? Long.MAX_VALUE : loop.nanoTime() - lastRemovalNanos,
                     map != null && map.broker(identity.disk()).isPresent(),
                     map != null && map.hasNeverHad(check.history().disk(), check.epoch()),
-                    witness.fencedSince(check.history().disk()))));
+                    witness.fencedSince(check.history().disk()),
+                    witness.latestBootOf(check.history().disk()))));
   }
 
   /** Answers with this broker's map, unless that might be of a history that a restore has ended. */
@@ -367,6 +369,7 @@ public final class StartupRollbackCheck {
         }
       }
       case BEHIND -> {
+        witness.noteRestoredAloneThrough(requireNonNullElse(verdict.latestBoot(), identity.boot()));
         if (!knownToBeBehind) {
           knownToBeBehind = true;
           LOG.warn("{} It catches up from its peers.", evidence);

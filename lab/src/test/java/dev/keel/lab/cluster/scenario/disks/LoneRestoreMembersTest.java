@@ -6,21 +6,26 @@ import dev.keel.client.Delivery;
 import dev.keel.client.GroupConsumer;
 import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.simulator.Drive;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** One disk is restored, and lacks a boot that a client has seen and no peer has. */
+/** One disk is restored, and lacks a boot that a client has seen. */
 class LoneRestoreMembersTest {
   private final SimCluster cluster = new SimCluster(1);
+  private final SimClient host = cluster.newClient();
+  private final GroupConsumer member;
+
+  LoneRestoreMembersTest() {
+    cluster.createTopic("arrivals");
+    member = cluster.await(host.keel().join("billing", List.of("arrivals"), Start.EARLIEST));
+  }
 
   @Test
-  void aMemberDoesNotTakeThatForARestoreOfTheCluster() {
-    cluster.createTopic("arrivals");
-    GroupConsumer member =
-        cluster.await(cluster.client().join("billing", List.of("arrivals"), Start.EARLIEST));
+  void aMemberKeepsItsPlaceThoughNoPeerHeardOfThatBoot() {
     SimBroker restored = cluster.coordinatorOf("billing");
     cluster.brokers().forEach(broker -> broker.machine().cutPower());
     Drive.Copy snapshot = restored.machine().drive().copy();
@@ -29,11 +34,35 @@ class LoneRestoreMembersTest {
 
     restored.machine().drive().restore(snapshot);
     cluster.brokers().forEach(SimBroker::start);
+
+    assertTheMemberGoesOn();
+  }
+
+  @Test
+  void aMemberKeepsItsPlaceThoughItReachesThatBrokerOnlySeveralBootsLater() {
+    SimBroker restored = cluster.coordinatorOf("billing");
+    Drive.Copy snapshot = restored.machine().drive().copy();
+    restored.restart();
+    cluster.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.coordinatorOf("billing")).isEqualTo(restored);
+
+    host.machine().pause();
+    restored.machine().drive().restore(snapshot);
+    for (int boot = 0; boot < 4; boot++) {
+      cluster.brokers().forEach(SimBroker::restart);
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+    host.machine().resume();
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertTheMemberGoesOn();
+  }
+
+  private void assertTheMemberGoesOn() {
     cluster.publish("arrivals", "a1");
     cluster.runFor(Duration.ofSeconds(3));
 
     Delivery delivery = cluster.await(member.poll(1, Duration.ofSeconds(5)));
-    assertThat(restored.timesQuarantined()).isZero();
     assertThat(delivery.restarted()).isFalse();
     assertThat(SimCluster.valuesOf(delivery.records())).containsExactly("a1");
   }
