@@ -12,6 +12,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Runs of the independent checks](results/outside-checks.md): each run's commit, seed, faults and breaches.
 - [Plain use, tried again with other inputs](results/other-inputs.md): records, files, old programs and subscriptions, through every interface.
 - [The first reproductions, checked again](results/original-reproductions.md): what the scripts and tests of bugs 1 to 82 show after the fixes.
+- [The tests that changed with the restart rule](results/changed-tests.md): which are as strict as before, and which are not.
 - [Names and tags](names-and-tags.md): classes have the field's names, and explicit tags keep names out of the formats.
 - [Feature level](feature-level.md): one level for the cluster, which an operator raises; an unknown request fails alone.
 
