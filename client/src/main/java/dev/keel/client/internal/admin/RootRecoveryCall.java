@@ -20,6 +20,13 @@ import java.util.List;
 final class RootRecoveryCall {
   private static final int MAX_ATTEMPTS = 4;
 
+  /** A start may wait a minute for its continuity proof, which a lost broker can have. */
+  private static final int MAX_ATTEMPTS_DURING_A_START = 35;
+
+  private static final Failure STARTING =
+      Failure.refused(
+          ErrorCode.UNAVAILABLE, "A broker is still starting, or is stuck: its log says why.");
+
   /** Long enough for gossip to settle on a broker that has just started or stopped. */
   private static final Duration PAUSE = Duration.ofSeconds(2);
 
@@ -27,6 +34,7 @@ final class RootRecoveryCall {
   private final Request.RecoverRoot request;
   private final Callback<RootRecoveryPlan> done;
   private int attempts;
+  private int maxAttempts = MAX_ATTEMPTS;
   private boolean mayHaveBegun;
 
   RootRecoveryCall(ClientSession session, boolean acceptLoss, Callback<RootRecoveryPlan> done) {
@@ -49,7 +57,7 @@ final class RootRecoveryCall {
     DiskId broker = up.get(attempts % up.size());
     session
         .connections()
-        .call(broker, request, Callback.of(plan -> awaitLeader(broker, plan), this::retry));
+        .call(broker, request, Callback.of(plan -> awaitLeader(broker, plan), this::onRefusal));
   }
 
   private void awaitLeader(DiskId broker, RootRecoveryPlan plan) {
@@ -78,9 +86,19 @@ final class RootRecoveryCall {
                         led)));
   }
 
+  /** A broker that has no view yet answers this request with {@code NOT_LEADER}. */
+  private void onRefusal(Failure failure) {
+    if (failure.code() == ErrorCode.NOT_LEADER && failure.isRefusal()) {
+      maxAttempts = MAX_ATTEMPTS_DURING_A_START;
+      retry(STARTING);
+    } else {
+      retry(failure);
+    }
+  }
+
   private void retry(Failure failure) {
     mayHaveBegun |= request.acceptLoss() && !failure.isRefusal();
-    if (failure.isTransient() && attempts < MAX_ATTEMPTS) {
+    if (failure.isTransient() && attempts < maxAttempts) {
       session.loop().schedule(PAUSE, this::attempt);
     } else {
       done.fail(failure.withOutcome(mayHaveBegun ? Outcome.UNKNOWN : Outcome.REFUSED));
