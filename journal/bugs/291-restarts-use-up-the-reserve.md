@@ -20,5 +20,6 @@ A broker that is the only full replica of its vnodes stops no failover, so it ca
 
 **Test:** `ExhaustedReserveTest.alsoAfterManyRestarts` and `aTopicCanBeDeletedAfterRestartsAtWhichEveryTopicHasAProducer`.
 
-**Cost:** readers of an active segment wait once seals have stopped, which is sooner than the reserve used to end. At the simulator's sizes that can be the first or second restart, and not the seventh.
+**Cost:** producers wait once seals have stopped, which is sooner than the reserve used to end. At the simulator's sizes that can be the first or second restart, and not the seventh.
+At first readers waited too, which failed the simulation's reading after a power cut of full disks. So their seals go on until a third of that space is gone (`SealSpace`).
 For the same reason fewer topics fail over in `FullClusterCheck` than when it found 239.

@@ -112,7 +112,7 @@ public final class BrokerNode {
         BrokerCondition.atStart(
             disk.freeBytes()
                 < settings.storage().headroomBytes() + storage.metadataHeadroom().bytes(),
-            disk.freeBytes() < storage.metadataHeadroom().keptFromSeals());
+            storage.metadataHeadroom().sealSpaceWith(disk.freeBytes()));
     healthMonitor =
         new HealthMonitor(host.newLoop("health"), identity.disk(), first, this::announceCondition);
     var tenure =

@@ -208,7 +208,7 @@ final class DataPlane implements RpcHandler {
         !writers.isEmpty(),
         store.isFull(),
         store.isFullForMetadata(),
-        store.isFullForSeals(),
+        store.sealSpace(),
         store.flushDelay(),
         writers.isNetworkSlow(),
         writers.writeLoad());

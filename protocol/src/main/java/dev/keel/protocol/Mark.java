@@ -49,6 +49,9 @@ public enum Mark {
 
   /** An attempt at a seal failed, as for want of a quorum. */
   SEAL_IS_RETRIED,
+
+  /** Seals had stopped for want of space, and a reader could not go on without one. */
+  READER_NEEDS_A_SEAL_ON_FULL_DISKS,
   /** A majority has answered a fence, but one of them in a tenure that is not admitted. */
   SEAL_WAITS_FOR_A_SILENT_REPLICA,
 

@@ -1,6 +1,7 @@
 package dev.keel.storage;
 
 import dev.keel.common.Bytes;
+import dev.keel.protocol.cluster.SealSpace;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.CopySummary;
@@ -78,8 +79,8 @@ final class JournalledSegmentStore implements SegmentStore {
   }
 
   @Override
-  public boolean isFullForSeals() {
-    return localSegments.freeSpace().isFullForSeals();
+  public SealSpace sealSpace() {
+    return localSegments.freeSpace().sealSpace();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.keel.storage;
 
 import dev.keel.common.Bytes;
+import dev.keel.protocol.cluster.SealSpace;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.CopySummary;
@@ -67,8 +68,8 @@ public interface SegmentStore {
   /** Whether more metadata would take the space that the disk needs in order to be emptied. */
   boolean isFullForMetadata();
 
-  /** Whether even the little metadata that each seal adds could take that space. */
-  boolean isFullForSeals();
+  /** Even the little metadata that each seal adds can take that space. */
+  SealSpace sealSpace();
 
   /** Whether even a full disk can take these records, for a seal, and still empty itself. */
   boolean hasHeadroomFor(long recordBytes);

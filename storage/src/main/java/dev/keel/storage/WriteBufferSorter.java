@@ -316,11 +316,12 @@ final class WriteBufferSorter {
   private DiskUsage measure() {
     sortingReserve.setLargestFileBytes(compactor.largestFileBytes());
     long metadataKeptBytes = metadata.keptFromMetadata(settings.headroomBytes());
+    long freeBytes = retryNeeded ? 0 : disk.freeBytes();
     return new DiskUsage(
-        retryNeeded ? 0 : disk.freeBytes(),
+        freeBytes,
         keptBytes(),
         metadataKeptBytes,
-        metadata.keptFromSeals(),
+        metadata.sealSpaceWith(freeBytes),
         localSegments.freeSpace().isFull());
   }
 

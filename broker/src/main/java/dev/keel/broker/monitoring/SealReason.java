@@ -5,6 +5,8 @@ import org.slf4j.event.Level;
 /** Why a segment is sealed. It is logged and counted. */
 public enum SealReason {
   WRITER_FAILED(Level.INFO, "its writer does not answer, or has restarted"),
+  READER_WAITS(
+      Level.INFO, "its writer has failed, and a reader needs it though the disks are full"),
   FOLLOWER_FAILED(Level.INFO, "a follower is unfit, and could not be replaced in place"),
   UNFIT_REPLICA(Level.INFO, "a replica is down, stopping, slow or full"),
   DAMAGED_COPY(Level.WARN, "a replica's copy is damaged"),

@@ -15,6 +15,7 @@ import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.ReplicaSet;
+import dev.keel.protocol.cluster.SealSpace;
 import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
@@ -144,7 +145,7 @@ final class PlannerFixture {
               0,
               List.of(),
               false,
-              false);
+              SealSpace.FOR_ALL);
       liveness.put(
           disk,
           new BrokerLiveness(

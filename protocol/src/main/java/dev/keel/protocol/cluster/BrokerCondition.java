@@ -11,7 +11,7 @@ import java.util.List;
  * @param degraded its process keeps stalling, its disk or network is slow, or it is in a minority
  * @param full its disk has no free space for more records
  * @param fullForMetadata nor has it any for new topics or groups
- * @param fullForSeals it has little more than it needs in order to be emptied
+ * @param sealSpace which seals it has space for
  * @param writeLoad what its writers take in, as {@link WriteLoads} counts it
  * @param awaited the silent disks that its replica sets wait for, since a replica that does answer
  *     may have lost writes
@@ -26,14 +26,15 @@ public record BrokerCondition(
     int writeLoad,
     List<DiskId> awaited,
     boolean unsureOfRevocations,
-    boolean fullForSeals) {
+    SealSpace sealSpace) {
   public static final BrokerCondition HEALTHY =
-      new BrokerCondition(false, false, false, false, false, 0, List.of(), false, false);
+      new BrokerCondition(
+          false, false, false, false, false, 0, List.of(), false, SealSpace.FOR_ALL);
 
   /** Of a broker that has just started, and knows only how much space it has. */
-  public static BrokerCondition atStart(boolean full, boolean fullForSeals) {
+  public static BrokerCondition atStart(boolean full, SealSpace sealSpace) {
     return new BrokerCondition(
-        false, false, false, full, fullForSeals, 0, List.of(), false, fullForSeals);
+        false, false, false, full, sealSpace != SealSpace.FOR_ALL, 0, List.of(), false, sealSpace);
   }
 
   public BrokerCondition withDegraded(boolean isDegraded) {
@@ -46,7 +47,7 @@ public record BrokerCondition(
         writeLoad,
         awaited,
         unsureOfRevocations,
-        fullForSeals);
+        sealSpace);
   }
 
   public BrokerCondition withAwaited(List<DiskId> disks) {
@@ -59,11 +60,11 @@ public record BrokerCondition(
         writeLoad,
         disks,
         unsureOfRevocations,
-        fullForSeals);
+        sealSpace);
   }
 
   public BrokerCondition withUnsureOfRevocations(boolean unsure) {
     return new BrokerCondition(
-        stopping, slow, degraded, full, fullForMetadata, writeLoad, awaited, unsure, fullForSeals);
+        stopping, slow, degraded, full, fullForMetadata, writeLoad, awaited, unsure, sealSpace);
   }
 }

@@ -144,8 +144,10 @@ public record ClusterView(
    * Whether a replica of the vnode needs its last space for deletions. That stops no failover while
    * most replicas have space for records.
    */
-  public boolean isFullForSeals(VnodeId vnode) {
-    return conditionsOf(vnode).anyMatch(BrokerCondition::fullForSeals)
+  public boolean isFullForSeals(VnodeId vnode, boolean forAReader) {
+    return conditionsOf(vnode)
+            .map(BrokerCondition::sealSpace)
+            .anyMatch(space -> forAReader ? space == SealSpace.NONE : space != SealSpace.FOR_ALL)
         && 2 * conditionsOf(vnode).filter(BrokerCondition::full).count()
             > map.replicasOf(vnode).size();
   }

@@ -1,5 +1,7 @@
 package dev.keel.storage.space;
 
+import dev.keel.protocol.cluster.SealSpace;
+
 /**
  * One measurement of the disk's free space, and of how much must stay free.
  *
@@ -7,14 +9,13 @@ package dev.keel.storage.space;
  *     MetadataHeadroom}, and space to write the largest file again without what has been deleted
  *     from it
  * @param metadataKeptBytes the part of that which must also stay free of new topics and groups
- * @param sealKeptBytes the part of that which must stay free of what seals add, too
  * @param refusesRecords whether the broker does so now, which makes any space worth freeing
  */
 public record DiskUsage(
     long freeBytes,
     long keptBytes,
     long metadataKeptBytes,
-    long sealKeptBytes,
+    SealSpace sealSpace,
     boolean refusesRecords) {
   /** A full disk must gain this part of what is kept before it takes records, so as not to flap. */
   private static final int MARGIN_DIVISOR = 4;

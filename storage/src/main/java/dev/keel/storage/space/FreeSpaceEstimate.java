@@ -1,5 +1,6 @@
 package dev.keel.storage.space;
 
+import dev.keel.protocol.cluster.SealSpace;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,7 +15,7 @@ public final class FreeSpaceEstimate {
   private static final int WRITES_PER_RECORD = 2;
 
   private final SortingReserve reserve;
-  private DiskUsage usage = new DiskUsage(Long.MAX_VALUE, 0, 0, 0, false);
+  private DiskUsage usage = new DiskUsage(Long.MAX_VALUE, 0, 0, SealSpace.FOR_ALL, false);
   private long unsortedBytes;
   private volatile boolean full;
 
@@ -36,8 +37,8 @@ public final class FreeSpaceEstimate {
     return usage.freeBytes() < usage.metadataKeptBytes();
   }
 
-  public boolean isFullForSeals() {
-    return usage.freeBytes() < usage.sealKeptBytes();
+  public SealSpace sealSpace() {
+    return usage.sealSpace();
   }
 
   /** Whether these would fit too, and leave Raft and deletions half of what is kept for them. */

@@ -1,5 +1,7 @@
 package dev.keel.storage.space;
 
+import dev.keel.protocol.cluster.SealSpace;
+
 /**
  * The free space needed to rewrite the checkpoint and the Raft logs. No file is freed without a new
  * checkpoint, and no journal file without rewriting the Raft logs that begin in it, so this grows
@@ -20,9 +22,15 @@ public final class MetadataHeadroom {
     return Math.min(headroomBytes / 4, fixedReserveBytes / 2) + bytes();
   }
 
-  /** A second copy of every Raft log, and half of the space for what Raft writes between copies. */
-  public long keptFromSeals() {
-    return raftLogHeadroomBytes / 4 * 3;
+  /**
+   * Every seal leaves space for a second copy of each Raft log. One that no reader waits for also
+   * leaves half of the space for what Raft writes between copies.
+   */
+  public SealSpace sealSpaceWith(long freeBytes) {
+    if (freeBytes < raftLogHeadroomBytes / 2) {
+      return SealSpace.NONE;
+    }
+    return freeBytes < raftLogHeadroomBytes / 4 * 3 ? SealSpace.FOR_READERS : SealSpace.FOR_ALL;
   }
 
   void setFixedReserveBytes(long bytes) {

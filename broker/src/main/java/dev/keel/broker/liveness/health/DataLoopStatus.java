@@ -1,6 +1,7 @@
 package dev.keel.broker.liveness.health;
 
 import dev.keel.protocol.cluster.BrokerCondition;
+import dev.keel.protocol.cluster.SealSpace;
 import java.time.Duration;
 
 /**
@@ -12,7 +13,7 @@ public record DataLoopStatus(
     boolean writing,
     boolean full,
     boolean fullForMetadata,
-    boolean fullForSeals,
+    SealSpace sealSpace,
     Duration flushDelay,
     boolean networkSlow,
     int writeLoad) {
@@ -21,12 +22,6 @@ public record DataLoopStatus(
   /** What is assumed until the first report. */
   static DataLoopStatus atStart(BrokerCondition first) {
     return new DataLoopStatus(
-        false,
-        first.full(),
-        first.fullForMetadata(),
-        first.fullForSeals(),
-        Duration.ZERO,
-        false,
-        0);
+        false, first.full(), first.fullForMetadata(), first.sealSpace(), Duration.ZERO, false, 0);
   }
 }

@@ -112,7 +112,7 @@ public final class HealthMonitor {
             data.writeLoad(),
             List.of(),
             false,
-            data.fullForSeals());
+            data.sealSpace());
     if (now.degraded() && !condition.degraded()) {
       LOG.warn(
           "This broker keeps stalling, or its disk or network is slow, so it asks others to take its work.");

@@ -125,7 +125,13 @@ public final class SegmentLocator {
     if (!unready.isEmpty() && attemptsLeft > 0 && (ready.isEmpty() || !onlyOffline)) {
       Gather.<ActiveRange, Done>each(
           unready,
-          (range, changed) -> opener.openOrReplace(topic, range, changed),
+          (range, changed) ->
+              opener.openOrReplace(
+                  topic,
+                  range,
+                  request.producer() == null
+                      ? opener.orWithReadersSpace(topic, range, changed)
+                      : changed),
           results -> {
             if (ready.isEmpty()
                 && results.stream().allMatch(Result.failed(SegmentSealer.NO_SPACE)::equals)) {

@@ -10,10 +10,12 @@ import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.Mark;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.AcknowledgedEnd;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.wire.DataRequest;
@@ -78,6 +80,18 @@ public final class SegmentOpener {
               progress -> everyone.ok(Done.DONE),
               failure -> sealer.roll(topic, range, SealReason.WRITER_FAILED, everyone)));
     }
+  }
+
+  /** Repeats a seal that was refused for want of space, on the space that is kept for readers. */
+  Callback<Done> orWithReadersSpace(Topic topic, ActiveRange range, Callback<Done> changed) {
+    return result -> {
+      if (result.equals(Result.failed(SegmentSealer.NO_SPACE))) {
+        Mark.READER_NEEDS_A_SEAL_ON_FULL_DISKS.reach();
+        sealer.roll(topic, range, SealReason.READER_WAITS, changed);
+      } else {
+        changed.complete(result);
+      }
+    };
   }
 
   /**

@@ -134,7 +134,11 @@ public final class SegmentSealer {
           });
     } else if (conflicting.isPresent() || (!deletes && awaitingDeletion.contains(topic.id()))) {
       waiters.await(conflicting.orElse(sealJob.ranges.getFirst()).id(), RequestWaits.SEAL, changed);
-    } else if (!reason.mayFreeSpace() && context.view().get().isFullForSeals(context.vnode())) {
+    } else if (!reason.mayFreeSpace()
+        && context
+            .view()
+            .get()
+            .isFullForSeals(context.vnode(), reason == SealReason.READER_WAITS)) {
       context.loop().execute(() -> changed.fail(NO_SPACE));
     } else {
       begin(sealJob, changed);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.Mark;
 import dev.keel.simulator.World;
+import dev.keel.simulator.testing.Reaches;
 import dev.keel.storage.StorageSettings;
 import dev.keel.storage.format.FileKind;
 import java.time.Duration;
@@ -48,6 +50,21 @@ class ExhaustedReserveTest {
         .filteredOn(ExhaustedReserveTest::holdsRecords)
         .as("brokers that hold records")
         .isEmpty();
+  }
+
+  @Test
+  @Reaches(Mark.READER_NEEDS_A_SEAL_ON_FULL_DISKS)
+  void theSealsOfIdleTopicsLeaveSpaceForAReadersSeal() {
+    var cluster = new SimCluster(new World(1), 4, 8, StorageSettings.SMALL);
+    cluster.createTopic("arrivals");
+    cluster.publish("arrivals", "a1");
+    new FullClusterCheck(cluster).run();
+    for (int i = 0; i < 6; i++) {
+      cluster.brokers().forEach(SimBroker::restart);
+      cluster.runFor(Duration.ofSeconds(20));
+    }
+
+    assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsExactly("a1");
   }
 
   /** Their failovers begin within moments of each start. */
