@@ -149,7 +149,11 @@ class SecondRecoveryTest {
     if (audited) {
       history.bringBackWitnesses();
     }
+    int doublings = 0;
     do {
+      assertThat(++doublings)
+          .as("doublings to move %s off %s and %s", history.replicas(), holders, witnesses)
+          .isLessThan(8);
       cluster.await(cluster.admin().splitAllVnodes());
       cluster.runFor(Duration.ofSeconds(30));
     } while (history.replicas().containsAll(holders)
