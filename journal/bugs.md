@@ -349,6 +349,8 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [422](bugs/422-wait-is-silent-with-tokens.md) | With access tokens, a wait raised no alert and looked like a dead cluster | fixed |
 | [423](bugs/423-start-one-by-one.md) | With one broker gone, starting the others one by one needed an operator | fixed |
 | [424](bugs/424-status-during-a-start.md) | The status counted a starting broker's copies, and did not name the broker that two starts waited for | fixed |
+| [425](bugs/425-old-rollback-voids-a-proof.md) | An old rollback voided a later continuity proof | fixed |
+| [426](bugs/426-replaced-disks-copy-gets-no-map.md) | The copy of a replaced disk was ready, and never joined | fixed |
 | [430](bugs/430-new-clients-lose-headers-on-old-brokers.md) | New Python and Node clients lost headers on a broker of 9e5c7478 | fixed |
 | [440](bugs/440-misread-settings-and-lines.md) | A comment became part of a broker's directory, and a byte order mark part of a key | fixed |
 | [460](bugs/460-recovery-releases-a-given-up-disk.md) | After a vnode's recovery, a given-up disk dropped its orphaned tails unasked | fixed |

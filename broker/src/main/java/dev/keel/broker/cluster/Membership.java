@@ -203,7 +203,7 @@ public final class Membership {
             rosterPeers,
             witness,
             calls,
-            () -> localDisk.tenure().distrustProof(restart),
+            lost -> localDisk.tenure().distrustProof(lost, restart),
             onMustStop);
     gossipMessenger =
         new GossipMessenger(

@@ -3,6 +3,7 @@ package dev.keel.broker.identity;
 import static dev.keel.protocol.Invariant.check;
 
 import dev.keel.protocol.Mark;
+import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ContinuityProof;
 import dev.keel.protocol.cluster.FlushWatermark;
@@ -13,7 +14,10 @@ import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.journal.FlushProgress;
 import dev.keel.storage.space.DiskFullRetries;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,8 +38,14 @@ public final class LocalTenure {
    * It proves nothing, since a snapshot has it too.
    *
    * @param holder the peer that was last asked to keep the proof
+   * @param lostBefore boots whose writes the disk had lost before this tenure, and whose counts do
+   *     not show that
    */
-  private record Saved(Tenure tenure, @Nullable BrokerId holder) {}
+  private record Saved(Tenure tenure, @Nullable BrokerId holder, List<Boot> lostBefore) {
+    boolean isAfter(Boot lost) {
+      return tenure.beganAfter(lost) || lostBefore.contains(lost);
+    }
+  }
 
   private static final SingleRecordFile<Saved> FILE =
       new SingleRecordFile<>("tenure", 1, Codec.of(Saved.class));
@@ -46,6 +56,7 @@ public final class LocalTenure {
   private final FlushProgress journal;
   private final Loop loop;
   private final Loop diskLoop;
+  private final Set<Boot> lostBoots = new LinkedHashSet<>();
   private Saved saved;
   private @Nullable Tenure current;
   private boolean continued;
@@ -65,7 +76,8 @@ public final class LocalTenure {
     this.journal = journal;
     this.loop = control;
     this.diskLoop = diskLoop;
-    this.saved = FILE.readIfIntact(disk).orElse(new Saved(Tenure.FIRST, null));
+    this.saved = FILE.readIfIntact(disk).orElse(new Saved(Tenure.FIRST, null, List.of()));
+    lostBoots.addAll(saved.lostBefore());
   }
 
   public ProofStore proofs() {
@@ -86,12 +98,12 @@ public final class LocalTenure {
     current = tenure;
     journal.watch(
         units -> proofs.put(proofOf(tenure, units)),
-        () -> loop.execute(() -> save(new Saved(tenure, null), () -> settled.accept(tenure))));
+        () -> loop.execute(() -> save(tenure, null, () -> settled.accept(tenure))));
   }
 
   /** Tells the next start where to ask for the proof. */
   public void noteHolder(BrokerId holder, Runnable noted) {
-    save(new Saved(saved.tenure(), holder), noted);
+    save(saved.tenure(), holder, noted);
   }
 
   /** Stops the journal, so that the proof stays true, and gives up the only copy of it. */
@@ -107,18 +119,25 @@ public final class LocalTenure {
   public void yieldTo(Tenure later, Runnable done) {
     check(current != null && later.isAfter(current), "only a later tenure supersedes this one");
     if (later.isAfter(saved.tenure())) {
-      save(new Saved(later, null), done);
+      save(later, null, done);
     }
   }
 
   /**
-   * A peer has seen this disk flush more, so any proof may have been put back with it.
+   * A peer has seen this disk flush more in these boots. Unless that was before its tenure, any
+   * proof may have been put back with it.
    *
    * @return whether this boot has already gone by a proof, and will {@code restart} without it
    */
-  public boolean distrustProof(Runnable restart) {
+  public boolean distrustProof(List<Boot> lost, Runnable restart) {
+    if (lost.stream().allMatch(saved::isAfter)) {
+      return false;
+    }
+    lostBoots.addAll(lost);
     if (continued && !knownToBeBehind) {
       yieldTo(saved.tenure().next(loop.random()), restart);
+    } else if (current != null) {
+      save(saved.tenure(), saved.holder(), () -> {});
     }
     knownToBeBehind = true;
     return continued;
@@ -149,7 +168,9 @@ public final class LocalTenure {
     return new ContinuityProof(tenure, new FlushWatermark(identity.disk(), identity.boot(), units));
   }
 
-  private void save(Saved next, Runnable done) {
+  private void save(Tenure tenure, @Nullable BrokerId holder, Runnable done) {
+    lostBoots.removeIf(tenure::beganAfter);
+    var next = new Saved(tenure, holder, List.copyOf(lostBoots));
     if (next.equals(saved)) {
       done.run();
     } else {

@@ -127,6 +127,7 @@ public sealed interface ClusterRequest<R> extends Request<R> {
      * @param fencedSince the epoch by which a recovery had given up the caller's disk, if the
      *     peer's watermarks show it to be that very disk; or zero
      * @param latestBoot the caller's highest that the peer has heard of
+     * @param lostBoots those of which the peer last found the caller's disk to lack writes
      */
     public record Verdict(
         BrokerId peer,
@@ -137,7 +138,8 @@ public sealed interface ClusterRequest<R> extends Request<R> {
         boolean onRoster,
         boolean neverHadCaller,
         long fencedSince,
-        @Nullable Boot latestBoot) {}
+        @Nullable Boot latestBoot,
+        List<Boot> lostBoots) {}
 
     public enum Finding {
       @Tag(0)

@@ -8,6 +8,7 @@ import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskHistory;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.wire.ClusterRequest.CheckDisk;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,6 +34,7 @@ public final class RollbackWitness {
   private final WatermarkTracker watermarks;
   private final ClusterMapStore mapStore;
   private final Map<DiskId, DiskHistory> behind = new LinkedHashMap<>();
+  private final Map<DiskId, List<Boot>> lostBoots = new HashMap<>();
   private final Set<DiskId> confirmed = new HashSet<>();
 
   /** The disks found sound since the last was found behind. */
@@ -63,7 +65,9 @@ public final class RollbackWitness {
     watermarks.unsettledWatermarksOf(
         disk,
         seen -> {
-          boolean lostWrites = seen.stream().anyMatch(history::isBehind);
+          List<Boot> lost =
+              seen.stream().filter(history::isBehind).map(FlushWatermark::boot).toList();
+          boolean lostWrites = !lost.isEmpty();
           if (lostWrites && !isBehind(disk)) {
             soundSince.clear();
           } else if (!lostWrites && areAnyBehind()) {
@@ -74,6 +78,7 @@ public final class RollbackWitness {
           intactButFenced.remove(disk);
           if (lostWrites) {
             behind.put(disk, history);
+            lostBoots.put(disk, lost);
           } else if (!seen.isEmpty()) {
             confirmed.add(disk);
           }
@@ -132,6 +137,11 @@ public final class RollbackWitness {
 
   boolean isBehind(DiskId disk) {
     return behind.containsKey(disk);
+  }
+
+  /** Those of the last rollback that was found, settled or not. */
+  List<Boot> lostBootsOf(DiskId disk) {
+    return lostBoots.getOrDefault(disk, List.of());
   }
 
   boolean areAnyBehind() {

@@ -10,6 +10,7 @@ import dev.keel.broker.liveness.RosterPeers;
 import dev.keel.broker.liveness.gossip.MemberList;
 import dev.keel.broker.liveness.gossip.TimedCalls;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterMap;
@@ -27,8 +28,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +95,7 @@ public final class StartupRollbackCheck {
   private final RecoveryFenceCheck fence;
   private final MapConfirmation confirmation;
   private final TimedCalls calls;
-  private final BooleanSupplier onRollback;
+  private final Predicate<List<Boot>> onRollback;
   private final Consumer<Failure> onMustStop;
   private final List<Runnable> listeners = new ArrayList<>();
   private final Set<BrokerId> asking = new HashSet<>();
@@ -115,8 +116,8 @@ public final class StartupRollbackCheck {
   private @Nullable Long lastRemovalNanos;
 
   /**
-   * {@code onRollback} hears that this disk is behind, and says whether the broker restarts for
-   * that.
+   * {@code onRollback} hears of which boots this disk lacks writes, and says whether the broker
+   * restarts for that.
    */
   public StartupRollbackCheck(
       Loop loop,
@@ -127,7 +128,7 @@ public final class StartupRollbackCheck {
       RosterPeers rosterPeers,
       RollbackWitness witness,
       TimedCalls calls,
-      BooleanSupplier onRollback,
+      Predicate<List<Boot>> onRollback,
       Consumer<Failure> onMustStop) {
     this.loop = loop;
     this.identity = identity;
@@ -242,7 +243,8 @@ public final class StartupRollbackCheck {
                     map != null && map.broker(identity.disk()).isPresent(),
                     map != null && map.hasNeverHad(check.history().disk(), check.epoch()),
                     witness.fencedSince(check.history().disk()),
-                    witness.latestBootOf(check.history().disk()))));
+                    witness.latestBootOf(check.history().disk()),
+                    witness.lostBootsOf(check.history().disk()))));
   }
 
   /** Answers with this broker's map, unless that might be of a history that a restore has ended. */
@@ -264,7 +266,8 @@ public final class StartupRollbackCheck {
           } else if (request.first()) {
             done.ok(map);
           } else if (behind
-              && (request.ofAStranger() || findingOf(true) != CheckDisk.Finding.BEHIND)) {
+              && ((request.ofAStranger() && !map.hasLeft(caller))
+                  || findingOf(true) != CheckDisk.Finding.BEHIND)) {
             done.refuse(ErrorCode.WRONG_CLUSTER, "The caller's disk is an old copy.");
           } else if (!map.uses(identity.disk())) {
             done.refuse(
@@ -376,7 +379,7 @@ public final class StartupRollbackCheck {
           witness.noteOwnRollback(hasPassed());
         }
         disputing.remove(verdict.peer());
-        state = onRollback.getAsBoolean() ? State.FAILED : state;
+        state = onRollback.test(verdict.lostBoots()) ? State.FAILED : state;
       }
       case BEHIND_WITH_HALF ->
           stop(evidence + " So is half of the cluster, or it is empty" + NOTHING_IS_SET_ASIDE);

@@ -6,6 +6,8 @@ import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.runtime.rpc.ConnectionPool;
@@ -84,6 +86,50 @@ class DiskRestoredAloneTest {
     assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1");
   }
 
+  @ParameterizedTest(name = "the restore took back {0} starts")
+  @ValueSource(ints = {0, 3})
+  void aRollbackFromBeforeItsTenureVoidsNoLaterProof(int lostStarts) {
+    SimBroker restored = three.getFirst();
+    Drive.Copy backup = restored.machine().drive().copy();
+    for (int start = 0; start < lostStarts; start++) {
+      restored.restart();
+      cluster.runFor(Duration.ofSeconds(3));
+    }
+    cluster.publish(TOPIC, "a1");
+    cluster.runFor(Duration.ofSeconds(3));
+    restored.machine().drive().restore(backup);
+    three.getLast().machine().kill();
+    restored.start();
+    cluster.runFor(Duration.ofSeconds(10));
+    Tenure begun = tenureOf(restored);
+
+    restored.restart();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(tenureOf(restored)).isEqualTo(begun).isNotEqualTo(Tenure.FIRST);
+  }
+
+  @Test
+  void aCopyFromBeforeEveryDiskWasReplacedJoinsAgain() {
+    SimBroker restored = three.getFirst();
+    Drive.Copy backup = restored.machine().drive().copy();
+    for (SimBroker broker : three.reversed()) {
+      cluster.publish(TOPIC, "a-" + broker);
+      broker.machine().wipe();
+      broker.start();
+      cluster.runFor(Duration.ofSeconds(10));
+      cluster.awaitStatus(status -> status.underReplicated() == 0);
+    }
+
+    restored.machine().drive().restore(backup);
+    restored.start();
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(restored.savedMap().roster()).isEqualTo(three.getLast().savedMap().roster());
+    cluster.awaitStatus(status -> status.underReplicated() == 0);
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).hasSize(3);
+  }
+
   @Test
   void noClientTakesItForARestoreOfTheCluster() {
     SimBroker restored = three.getFirst();
@@ -122,6 +168,11 @@ class DiskRestoredAloneTest {
     restartAndAsk.run();
 
     assertThat(heard).containsExactly("a view", "a view");
+  }
+
+  private static Tenure tenureOf(SimBroker broker) {
+    ClusterView view = broker.node().view().orElseThrow();
+    return view.tenureOf(view.map().brokerNamed(broker.id()).orElseThrow().disk());
   }
 
   private void restoreToBefore(SimBroker broker, String value) {
