@@ -105,6 +105,7 @@ Node.js 20.20 and Python 3.11. Its two commits have the same brokers and clients
 | `fuzz.txt` | [`bin/fuzz`](../../docs/fuzzing.md#fuzzing), ten minutes of each fuzzer, on a busy machine |
 | `restart-model.txt` | [`checks/model/run --all`](../restart-rule-model.md): each search, and the shortest trace of each mutant |
 | `zone-power-cut.txt` | [A zone's power cut](../restart-rule-for-segments.md#a-zones-power-cut), at 100 and 400 simulated brokers |
+| `breaking-the-restart-rule.txt` | Faults that were aimed at [the restart rule](../../docs/restarts.md) on real brokers, and what they found |
 | `flood.txt` | [`keel-lab flood`](../../docs/fuzzing.md#floods), every run on an otherwise idle virtual machine of 32 AMD EPYC cores |
 | `watermark-fsync.csv` | [The watermark's fsync](../bugs/01-watermark-not-durable.md), before and after in turn, with `--time-factor 0.3`, on a virtual machine of 32 cores. `host_wait_s` is how long its cores waited for the host's in a pair of runs |
 | `cost-of-the-numbered-fixes.csv` | [What the fixes cost](../../docs/performance.md#what-the-fixes-cost): `bin/client-throughput` in records a second, and `tidewater-slice-failover` with `--time-factor 0.3`, old and new in turn on a virtual machine of 32 cores |
