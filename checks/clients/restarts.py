@@ -122,7 +122,7 @@ class Restarts(Faults, Disasters):
 
         def rejoined() -> bool:
             if names := [tail["name"] for tail in self.status(asked).get("orphanedTails", ())]:
-                lines = cluster.keel("orphans", "export", "--json", *names).splitlines()
+                lines = cluster.keel("orphans", "export", "--json", *names).split("\n")[:-1]
                 self.facts.exported += [traffic.from_json(json.loads(line)) for line in lines]
                 self.insist("orphans", "discard", *names)
             return cluster.ready(absent)
