@@ -47,19 +47,22 @@ class Restarts(Faults, Disasters):
         """All lose power, and one is given up. Nothing may be lost."""
         absent, *others = self.three(turn)
         with self.disturbing():
+            began = time.monotonic()
             self.cut_power(absent, *others)
             for broker in others:
                 self.cluster.launch(broker)
             self.expect_wait(absent, others[0])
-            self.end_wait(absent, others[0])
+            self.end_wait(absent, others[0], began)
 
     def give_up_records(self, turn: int, _: float) -> None:
         """As `snapshot`, but that broker is given up. It then returns, with the lost records as orphaned tails."""
         absent, restored, behind = self.three(turn)
         with self.disturbing():
             began = time.monotonic() - UNCOPIED
-            self.facts.forfeits.append((began, self.restore_beside_dead(absent, restored, behind)))
-            self.end_wait(absent, behind)
+            ended = self.restore_beside_dead(absent, restored, behind)
+            self.facts.forfeits.append((began, ended))
+            self.facts.resent |= {label for label, (sent, answered) in self.sends().items() if sent < ended < answered}
+            self.end_wait(absent, behind, began)
             self.facts.setbacks.append((began, time.monotonic()))
 
     def three(self, turn: int) -> list[int]:
@@ -110,10 +113,10 @@ class Restarts(Faults, Disasters):
         if self.acknowledged_since(began):
             self.complaints.append(f"Records were acknowledged during the wait for b{absent}.")
 
-    def end_wait(self, absent: int, asked: int) -> None:
+    def end_wait(self, absent: int, asked: int, began: float) -> None:
         """The disk is given up. When it starts again, it must show every acknowledged record that the topic lacks."""
         cluster = self.cluster
-        acknowledged = self.acknowledged_since(0)
+        self.facts.owed |= {label for label, (_, answered) in self.sends().items() if began < answered < float("inf")}
         self.facts.remedied.setdefault(TOPIC, time.monotonic())
         self.insist("cluster", "give-up", f"b{absent}", "--accept-loss")
         self.await_acknowledgment("cluster give-up")
@@ -128,11 +131,6 @@ class Restarts(Faults, Disasters):
             return cluster.ready(absent)
         rig.wait_until(rejoined, 2 * PATIENCE)
         self.await_clean("cluster give-up")
-        kept = [record["content"] for record in cluster.read_all(TOPIC, asked, past_possible_gaps=True)]
-        intact = {each.label for each in kept + self.facts.exported if each == traffic.expected(each.label)}
-        print(f"{len(acknowledged - {each.label for each in kept})} acknowledged records were given up.", flush=True)
-        if gone := sorted(acknowledged - intact):
-            self.complaints.append(f"{len(gone)} records are neither stored nor orphaned, such as {gone[:4]}")
 
     def status(self, broker: int) -> dict[str, Any]:
         time.sleep(0.5)
@@ -143,8 +141,10 @@ class Restarts(Faults, Disasters):
 
     def acknowledged_since(self, moment: float) -> set[str]:
         """The labels of those that were also sent since then."""
-        spans = history.spans_of_sends(self.clients.histories("producer"))
-        return {label for label, (sent, answered) in spans.items() if sent > moment and answered < float("inf")}
+        return {label for label, (sent, answered) in self.sends().items() if sent > moment and answered < float("inf")}
+
+    def sends(self) -> dict[str, tuple[float, float]]:
+        return history.spans_of_sends(self.clients.histories("producer"))
 
     def await_acknowledgment(self, after: str) -> None:
         began = time.monotonic()

@@ -324,3 +324,38 @@ By a twelfth reader, with the same options. The first two runs had seven cores e
 - **No verdict covers** zone, flip, join, tangle, rolling_restart, power_cut or old_ambush, which came only in 520011. Nor did any run have the fix of bug 337.
 - **In 520003** a build and another cluster shared the cores during the revocation, and they were 98% busy. In the rolling restarts they were about 90% busy. Neither was repeated alone, so the load is not shown to be the cause.
 - **Bug 338** was found by reading the fix of 336, and shown by a script. Three brokers were restored from copied files, while three ran on that had joined when one of the first was down. The copies took their map, and no restored topic could be read, in two runs of two. It did not show at 367895d3, nor with the later three stopped, in one run each.
+
+## With the restart rule and whole records
+
+The brokers had no second compiler, and up to four runs shared a busy machine. "No proof" counts the starts without a continuity proof.
+From 4710103 on, the traffic has tombstones, header lists and event times. Each `outside` run names its faults, at a pace of 0.3 to 0.5; the runs that passed have all 53 kinds between them.
+
+| Commit | Tool and options | Seed | Faults | Counts | No proof | Breaches |
+|---|---|---|---|---|---|---|
+| 68a8b86c | `outside --brokers 3`; load 53, 47 | 4710101 | 14, of snapshots and power | 41,784 calls, 56,240 records | 14 | None. 6.4 s after a fault's end |
+| 68a8b86c | `clients`; load 53, 77 | 4710102 | 5: power_cut, reboot, kill, pause, cut | 152,713 records | 1 | None. Waits of at most 1.1 s |
+| 68a8b86c | `clients`; load 56, 32 | 4710103 | 4: snapshot, restart_beside_dead, give_up, give_up_records | Not judged | Not counted | **Failed.** After the last give-up the cluster never served again |
+| 68a8b86c, 48463ddd | `outside`, on 5, 4, 3 and 7 brokers | 4710104 to 4710107 | | Not counted | 38 in the first | **No verdict.** Two mistakes in the tool's new records; the last two runs were ended for that. Judged all the same, the first shows `never-sent` and `stuck`, since the tool found no token in a tombstone that it had sent |
+| 68a8b86c | `clients --brokers 5`; load 32, 67 | 4710109 | 3: restore, declared_restore, lost_vnode | 220,023 acknowledged, 181,882 stored, 18 possible gaps told | 10 | None. At the recovery librdkafka was told *unknown* for 4,836 records |
+| 48463ddd | `outside --brokers 4`; load 60, 77 | 4710113 | 1: tie | 9,990 calls, 14,026 records | 0 | None |
+| 48463ddd | `outside --brokers 5`; load 60, 116 | 4710114 | 12, of snapshots and power | 42,973 calls, 59,114 records | 9 | None. Waits: 0.3 s and 3.0 s |
+| 48463ddd | `clients --secure`; load 67, 109 | 4710110 | 8: revoke, power_cut, restart_beside_dead, reset, slow_link, new_token, renew, rotate | 591,034 records, 10,154 hostile requests | 2 | No wrong answer; no `--target` was given. **T1 was missed** at the revocation (Kafka's producer 15.8 s, others up to 9.2), the cut of new_token (3.7) and the rolling restarts (11.6 and 3.4) |
+| 48463ddd | `outside --brokers 3`; load 77, 122 | 4710117 | 17, of disks and twins | 48,938 calls, 63,547 records | 5 | None. 3.4 s after a fault's end |
+| 48463ddd | `outside --brokers 7 --zones`; load 116, 106 | 4710115 | 23, of zones and an operator's work | 52,237 calls, 76,180 records | 1 | None. **T2 was missed**, with 5.6 s: the only slow call then was one read at the lost broker that had returned. Not traced |
+| 48463ddd | `outside --brokers 4`; load 122, 136 | 4710118 | 23, of processes, clocks and the network | 56,462 calls, 112,929 records | 0 | None. 1.7 s after a fault's end |
+| 48463ddd | `outside --brokers 13`; load 106, 137 | 4710116 | 13, of 9 kinds | 31,503 calls, 44,027 records | 15 | None. 1.6 s after a fault's end |
+| 48463ddd | `clients --brokers 5 --vnodes 2`; load 109, 117 | 4710111 | 2: outage, two_disks | 147,289 acknowledged, 152,027 stored | 0 | None |
+| 057ece58 | `clients`; load 114, 74 | 4710119 | 2: give_up_records, snapshot | 318,624 acknowledged, of which 5,625 were given up and all exported; 11 possible gaps told | 4 | None |
+| 057ece58 | `clients --target 2`; load 117, 76 | 4710112 | 9: stop, isolate, two, blips, and five of Python's members | 293,430 records | 0 | None |
+| 057ece58 | `outside --brokers 3`; load 107, 83 | 4710120 | 16, of snapshots, power and disks | 36,792 calls, 48,382 records | 13 | None. 3.9 s after a fault's end |
+| 057ece58 | `clients`; load 118, 42 | 4710121 | 3: give_up_records, restart_beside_dead, declared_restore | 272,617 acknowledged, 257,081 stored | 7 | **Failed** on Z2: nothing was acknowledged for 116 s, and three clients gave up. Also 19 records under two ok commits |
+| 057ece58 | `clients --brokers 5`; load 74, 82 | 4710122 | 1: lost_vnode, and a `group skip` | 74,996 records, 16 possible gaps told | 0 | None |
+| 057ece58 | `outside --brokers 3 --plant`; load 74, 38 | 4710123 | 6 | 22,370 calls, 31,840 records | 0 | None. All 48 planted breaches were caught |
+
+What the logs say:
+
+- **In 4710103** a peer's watermark set the restored disk aside, 2 s after its start. Giving up the absent disk then left every Raft group one replica, and that disk's return no longer helped. That is [bug 366](../bugs/366-quarantine-of-a-restored-disk.md); 4710119 has its fix.
+- **In 4710121** the restored broker had been admitted, and the status was clean. After a plain kill, a peer told it of the old rollback once more, so it dropped a valid proof, and all waited for the dead broker.
+- **The 19 records** were under way at the give-up. In the one that was traced, a member got a copy that was then given up, and its commit was answered ok after the wait. Kafka's producer resent the record, and the group committed that copy too. The tool now allows this for those records alone.
+- **In 4710110** Kafka's producer got almost nothing acknowledged for 8 s of the revocation. That was not traced.
+- **A give-up warns only the readers that had the lost records.** One that was behind passes the place unawares, which it cannot after a revival.
