@@ -339,6 +339,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [338](bugs/338-copy-takes-the-map-of-a-missed-half.md) | The fix of 336 let a restored copy take the map of a missed half | fixed |
 | [365](bugs/365-second-recovery-revives-a-given-up-history.md) | A second recovery took up parts of the history that the first had given up | fixed |
 | [366](bugs/366-quarantine-of-a-restored-disk.md) | The quarantine of a restored disk cost a replica that the restart rule had saved | fixed |
+| [375](bugs/375-lone-restore-taken-for-the-clusters.md) | A client takes the restore of one disk for that of the cluster | **open** if no peer had saved the lost boot |
 | [390](bugs/390-one-kafka-record-fails-others.md) | One refused Kafka record failed, lost or reordered the good ones behind it | fixed |
 | [400](bugs/400-stopped-group-has-no-lag.md) | A group that missing records had stopped had a lag of 0 | fixed |
 | [401](bugs/401-lag-of-a-hot-key.md) | The lag of a hot key was an eighth of the truth | fixed |

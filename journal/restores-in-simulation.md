@@ -21,6 +21,7 @@ a fault of a broker relaxes other promises.
 |---|---|---|---|
 | Live members were told `UNKNOWN_MEMBER` (2 of 120 seeds) | One wiped disk and a power cut make a vnode's terms jump, and the jump dropped all members | Excusing it like a recovery. Giving each member its keys anew, a state that the library never otherwise meets | Only the generation jumps. A member whose release was really lost reads those keys from the committed cursor |
 | A named producer's resend was told *unknown* for ever | Every seal that needed an empty disk raised each name's floor | Doubting only after a give-up, which calls a lost record a duplicate beside an empty stand-in. Evidence for each name, which costs memory for each | One position for each active segment: how far reports rely on it |
-| Members left and joined again (2 of 300) | A restored disk lacked a boot that only clients had seen, which they took for a restore of the cluster | Remembering only a boot that had answered: a starting broker answers for routes too | A client is told a boot once it has passed its check, and a disk saves that it was restored alone |
+| Members left and joined again (2 of 300) | A restored disk lacked a boot that only clients had seen, which they took for a restore of the cluster | Remembering only a boot that had answered: a starting broker answers for routes too | A client is told a boot once it has passed its check, and a disk saves that it was restored alone. A rest is [open](bugs/375-lone-restore-taken-for-the-clusters.md) |
 | A drain never ended (5 of 3,000) | A given-up disk's unaudited tails counted as segments to drain | Counting them only once it is back: a vnode that had not heard of its return would release it | They have their own field in a vnode's status |
 | A full cluster deleted nothing after a power cut (1 of 3,000) | One broker had room for a second, all idle writers were rolled to it, and that used up another's reserve. Every set then waited for that one | | A full writer moves only if two brokers have room |
+| Records could not be read after a power cut of full disks (2 of 2,700) | Rolls of idle topics had used all the space for seals | Sealing only segments that have records: a reader waits for an empty one too | Readers' seals have a lower limit. 150 runs that fill every disk then passed |

@@ -46,6 +46,9 @@ public final class WatermarkTracker {
   private boolean unsaved;
   private boolean saving;
 
+  /** Clients may know of that boot, and would take its loss for a restore of the cluster. */
+  private boolean hasUnsavedBoot;
+
   /** Blocks, to read the watermarks that earlier boots saved. {@code diskLoop} may block too. */
   public WatermarkTracker(
       DiskIdentity identity, Disk disk, Loop diskLoop, LoopProgress control, LoopProgress data) {
@@ -124,7 +127,13 @@ public final class WatermarkTracker {
   }
 
   private void tick() {
-    collect(++collections % COLLECTIONS_PER_SAVE == 0 ? this::save : () -> {});
+    boolean due = ++collections % COLLECTIONS_PER_SAVE == 0;
+    collect(
+        () -> {
+          if (due || hasUnsavedBoot) {
+            save();
+          }
+        });
   }
 
   private void collect(Runnable then) {
@@ -155,6 +164,9 @@ public final class WatermarkTracker {
   }
 
   private void remember(FlushWatermark watermark) {
+    hasUnsavedBoot |=
+        peerWatermarks.of(watermark.disk()).stream()
+            .noneMatch(known -> known.boot().equals(watermark.boot()));
     unsaved |= peerWatermarks.add(watermark);
   }
 
@@ -168,6 +180,7 @@ public final class WatermarkTracker {
     Boot through = restoredAloneThrough;
     List<FlushWatermark> watermarks = peerWatermarks.all();
     unsaved = false;
+    hasUnsavedBoot = false;
     saving = true;
     diskLoop.execute(
         () -> {
