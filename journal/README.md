@@ -10,6 +10,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Admitted limits](limits.md): what became of each limit, narrowed promise and suspicion.
 - [Raw results](results/README.md): the output behind quoted figures, where it was kept.
 - [Runs of the independent checks](results/outside-checks.md): each run's commit, seed, faults and breaches.
+- [Checks of the guarantees, up to 9e5c7478](results/checks-up-to-9e5c7478.md): what the simulator, chaos and the independent checks found.
 - [Plain use, tried again with other inputs](results/other-inputs.md): records, files, old programs and subscriptions, through every interface.
 - [The first reproductions, checked again](results/original-reproductions.md): what the scripts and tests of bugs 1 to 82 show after the fixes.
 - [The tests that changed with the restart rule](results/changed-tests.md): which are as strict as before, and which are not.
@@ -126,6 +127,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Second tuning](second-tuning.md): fewer objects touched, and fewer threads woken.
 - [Third tuning](third-tuning.md): paced compaction, and the targets that are still missed.
 - [The cost of the safety fixes](cost-of-the-safety-fixes.md): stalls held, events for each core fell, and where the CPU went.
+- [Benchmarks up to 9e5c7478](benchmarks-up-to-9e5c7478.md): beside Kafka, with TLS, for each client, and what the numbered fixes cost.
+- [Runs on 12 to 1,000 brokers](runs-at-scale.md): 400 real brokers on 100 machines, and the loss of a quarter of them.
 - [Batching by connection](batching-on-each-connection.md): where a loop's linger pays.
 - [Idle cost](idle-cost.md): what idle topics and groups cost, and the relaying of heartbeats.
 - [Memory](a-brokers-memory.md): where a broker's memory goes, and how it is kept flat.

@@ -7,7 +7,7 @@ for each core, where 18,600 had been quoted, and the host might have been the ca
 
 ## What was measured
 
-Medians of seeds 3 to 5, with halved phases. [Performance](../docs/performance.md#since-that-comparison) has the ranges ([raw](results/cost-of-the-safety-fixes.jsonl)).
+Medians of seeds 3 to 5, with halved phases. [Performance](benchmarks-up-to-9e5c7478.md#since-that-comparison) has the ranges ([raw](results/cost-of-the-safety-fixes.jsonl)).
 
 | From e470320 | To | Stall, ms | p99, ms | Events for each core |
 |---|---|---|---|---|

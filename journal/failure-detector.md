@@ -1,6 +1,6 @@
 # One failure detector
 
-[Failure detection](../docs/failure-detection.md) describes the result, and [Scale](../docs/scale.md) its figures. The raw results are in [`results/scale/`](results/README.md#scale).
+[Failure detection](../docs/failure-detection.md) describes the result, and [Scale](runs-at-scale.md) its figures. The raw results are in [`results/scale/`](results/README.md#scale).
 
 ## The problem
 

@@ -42,7 +42,7 @@ Tickets that any broker accepts would need a key shared by all, and a client tha
 
 ## The cost of traffic
 
-[The performance page](../docs/performance.md#with-tls) has it: a sixth fewer events for each core, and twice the p99 on the slice. No profile was taken, so the split between encryption and the lost direct write is not known.
+[The performance page](benchmarks-up-to-9e5c7478.md#with-tls) has it: a sixth fewer events for each core, and twice the p99 on the slice. No profile was taken, so the split between encryption and the lost direct write is not known.
 The first thing to try is that under TLS a broker's data loop encrypts its replication traffic itself.
 
 ## Tests

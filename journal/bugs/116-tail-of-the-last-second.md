@@ -16,4 +16,4 @@ Raft entries got the same rule later, as part of [109](109-rollback-without-a-wi
 **Test:** `OrphanedTailTest.andThoughTheirHolderCrashedAtOnce`, `andThoughItIsTheWriterThatIsRestored` and `orOneOfTwoFollowers`.
 
 **Cost:** an acknowledgment takes as long as the slowest replica, and not the median. With a replica away it takes one more round trip and fsync, of a file of up to 80 KB at 400 brokers, which all of a broker's segments share.
-On the simulator's slow disks one range stored a quarter less, so a producer may now have 16 large batches in flight for a range, and not 8, until a broker refuses one as overloaded. Where the sorter is the limit, it still stores up to 15% less than before. [On real disks](../../docs/performance.md#what-the-fixes-cost) it and the fix of 83 add about 4 ms to the median. Protocol: `SaveWatermarks`.
+On the simulator's slow disks one range stored a quarter less, so a producer may now have 16 large batches in flight for a range, and not 8, until a broker refuses one as overloaded. Where the sorter is the limit, it still stores up to 15% less than before. [On real disks](../benchmarks-up-to-9e5c7478.md#what-the-fixes-cost) it and the fix of 83 add about 4 ms to the median. Protocol: `SaveWatermarks`.

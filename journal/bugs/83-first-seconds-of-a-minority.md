@@ -19,7 +19,7 @@ So a larger roster is laid out as a square, by zone. A broker asks one broker of
 
 **Test:** `FreshMinorityTest`, for produces, commits and expiries, with 5, 11 and 40 brokers. `QuorumOfRowsTest`: 15 of 31 refuse, 16 serve, and no other broker's pause delays a record. The outside check found no breach [on 13 real brokers](../results/scale/outside-13-brokers.txt), whose minorities answered 389 writes.
 
-**Cost:** with four to nine brokers, one or two more round trips for each produce and commit, and an echo to every other broker for each round of them. It and the fix of 116 add about 4 ms to the [median latency](../../docs/performance.md#what-the-fixes-cost).
+**Cost:** with four to nine brokers, one or two more round trips for each produce and commit, and an echo to every other broker for each round of them. It and the fix of 116 add about 4 ms to the [median latency](../benchmarks-up-to-9e5c7478.md#what-the-fixes-cost).
 A broker that reaches half of the others only through a third refuses. Two new requests.
 
 **A large cluster pays much more.** These are 400 simulated brokers, on which packets cost what they do on a virtual machine, in [one run each](../results/README.md#scale):
@@ -32,5 +32,5 @@ A broker that reaches half of the others only through a third refuses. Two new r
 | Connections of a broker | 257 | 342 |
 | Longest wait at a zone's loss | 3.1 s | 2.7 s |
 
-The runs on 400 real brokers in [the page on scale](../../docs/scale.md) came before this, and their machines of four cores had less than that to spare. A longer pause would trade latency for CPU.
+The runs on 400 real brokers in [the page on scale](../runs-at-scale.md) came before this, and their machines of four cores had less than that to spare. A longer pause would trade latency for CPU.
 A lone request in an idle cluster costs two messages for each broker, so a false suspicion now costs more in a large cluster than in a small one. `TenfoldClusterTest` counts 2,800 frames at 400 brokers, just within its limit of twice the 1,450 at 40. About 900 of them are rounds for members that ask for their assignments again.

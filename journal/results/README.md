@@ -7,6 +7,7 @@ A figure in `README.md` or `docs/` must have its raw result here. The output of 
 |---|---|
 | `simulate.jsonl`, `chaos.jsonl` | The totals of `simulate --runs 1120` from each of 18 first seeds at 2b4c0f43, of later runs that name their commits, and of `chaos --brokers 5 --seconds 600` at 83427df0 |
 | [`outside-checks.md`](outside-checks.md) | Every run of [the independent checks](../../checks/README.md): its commit, seed, faults, counts and breaches |
+| [`checks-up-to-9e5c7478.md`](checks-up-to-9e5c7478.md) | The outcomes of `simulate`, `chaos` and the independent checks up to that commit |
 | [`changed-tests.md`](changed-tests.md) | The tests and checkers that changed after 9e5c7478, compared with their old forms |
 | [`original-reproductions.md`](original-reproductions.md) | The first reproductions of bugs 1 to 82, at 6652f934 |
 | `stalls-at-27925628.jsonl` | `bench --time-factor 0.5` on an otherwise idle virtual machine of 32 AMD EPYC cores. The host withheld 87 s of CPU time from seed 3, and under 10 s from the others |
@@ -94,18 +95,19 @@ The host's own count of the seconds that the virtual CPUs waited, in the same or
 `client-throughput.txt` has six runs of `bin/client-throughput`, in the order run and with none discarded, on an otherwise idle virtual machine of 32 AMD EPYC cores, with JDK 25,
 Node.js 20.20 and Python 3.11. Its two commits have the same brokers and clients. `kafka-listener/without-linger.txt` says how it was made.
 | `age-before.txt` | [`keel-lab age`](../storage-after-a-year.md#a-whole-broker) before catalog rows moved to disk, and before expiry was paced; and one run after both. All on a busy machine |
-| `tls-cost.jsonl` | [`bench` with and without TLS](../../docs/performance.md#with-tls), in turn: `keel` at 9ac23f98, and `keel-tls` at 2c16fd07, which adds only tests |
+| `tls-cost.jsonl` | [`bench` with and without TLS](../benchmarks-up-to-9e5c7478.md#with-tls), in turn: `keel` at 9ac23f98, and `keel-tls` at 2c16fd07, which adds only tests |
 | `tls-handshakes.csv` | [`HandshakeBenchmark`](../tls.md#the-cost-of-a-handshake) at 2c16fd07 |
 | `tls-chaos.jsonl` | [`chaos --tls`](../tls.md#tests) at 2c16fd07 and at 31f41289, on a busy machine |
 | `quiet-year.csv` | [`QuietYearBenchmark`](../sealed-segment-pages.md#a-year-of-quiet-topics), with the changes of dbb25673 to e7da4e35, and at 20eda643 |
 | `rolling-upgrade.txt` | [`RollingUpgradeIT`](../feature-level.md#on-real-processes), every run, on a busy machine |
 | `age-broker-flags.jsonl` | [`keel-lab age --days 365`](../storage-after-a-year.md#numbers) at 12c87010, with a broker's flags for the collector |
-| `second-independent-check.json` | The totals of [independent clients and their checker](../../docs/guarantees-in-detail.md#the-last-runs), at d44540e2 |
-| `slice-at-d44540e2.jsonl` | [The slice and its failover](../../docs/performance.md#since-that-comparison), in turn with e470320, on an otherwise idle virtual machine of 32 cores |
+| `second-independent-check.json` | The totals of [independent clients and their checker](checks-up-to-9e5c7478.md), at d44540e2 |
+| `slice-at-d44540e2.jsonl` | [The slice and its failover](../benchmarks-up-to-9e5c7478.md#since-that-comparison), in turn with e470320, on an otherwise idle virtual machine of 32 cores |
+| `slice-at-057ece58.csv` | [The current figures](../../docs/performance.md): `bench workloads/tidewater-slice-failover.json --time-factor 0.5`, in turn with the release 9e5c7478, on a virtual machine of 32 AMD EPYC cores. The host was busy: the CPUs waited 120 to 327 s a run, and the release's latencies are 2 to 4 times those on a quiet host |
 | `fuzz.txt` | [`bin/fuzz`](../../docs/fuzzing.md#fuzzing), ten minutes of each fuzzer, on a busy machine |
 | `restart-model.txt` | [`checks/model/run --all`](../restart-rule-model.md): each search, and the shortest trace of each mutant |
 | `zone-power-cut.txt` | [A zone's power cut](../restart-rule-for-segments.md#a-zones-power-cut), at 100 and 400 simulated brokers |
 | `breaking-the-restart-rule.txt` | Faults that were aimed at [the restart rule](../../docs/restarts.md) on real brokers, and what they found |
 | `flood.txt` | [`keel-lab flood`](../../docs/fuzzing.md#floods), every run on an otherwise idle virtual machine of 32 AMD EPYC cores |
 | `watermark-fsync.csv` | [The watermark's fsync](../bugs/01-watermark-not-durable.md), before and after in turn, with `--time-factor 0.3`, on a virtual machine of 32 cores. `host_wait_s` is how long its cores waited for the host's in a pair of runs |
-| `cost-of-the-numbered-fixes.csv` | [What the fixes cost](../../docs/performance.md#what-the-fixes-cost): `bin/client-throughput` in records a second, and `tidewater-slice-failover` with `--time-factor 0.3`, old and new in turn on a virtual machine of 32 cores |
+| `cost-of-the-numbered-fixes.csv` | [What the fixes cost](../benchmarks-up-to-9e5c7478.md#what-the-fixes-cost): `bin/client-throughput` in records a second, and `tidewater-slice-failover` with `--time-factor 0.3`, old and new in turn on a virtual machine of 32 cores |
