@@ -44,6 +44,8 @@ class ReleaseIT {
     install();
     assertThat(MarkdownLink.brokenAmong(MarkdownLink.documentsUnder(installed))).isEmpty();
     assertThat(installed.resolve("grpc-api/src/main/proto/keel/v1/keel.proto")).exists();
+    assertThat(installed.resolve("SECURITY.md")).exists();
+    assertThat(installed.resolve("journal")).doesNotExist();
     assertThat(keel(Map.of(), "--version").finish().stdout())
         .matches("keel \\d+\\.\\d+\\.\\d+\\S*\n");
     assertThat(keel(Map.of("JAVA_HOME", "/nowhere"), "--version").finish().sentence(1))
