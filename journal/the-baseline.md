@@ -1,6 +1,6 @@
 # The baseline beside Kafka
 
-This is the baseline: the broker of commit 4871260, before any tuning, beside Apache Kafka 4.4. [the later benchmarks](benchmarks-up-to-9e5c7478.md) has the present figures.
+This is the baseline: the broker of commit 4871260, before any tuning, beside Apache Kafka 4.4. [Later benchmarks](benchmarks-up-to-9e5c7478.md) have an entry of their own.
 
 - **Keel loses to Kafka with its default flushing on one busy topic**, in latency and by far in capacity. Kafka then acknowledges what is
   only in memory, and Keel only what is on disk. Kafka flushing every append is slower than Keel, but spends less CPU.
