@@ -35,4 +35,20 @@ Inputs of 1 KiB cannot show that a frame of 16 MiB decodes to millions of object
 - **A timer kept each closed Kafka connection in memory** for 30 s.
 - **HTTP clients stalled while thousands of connections opened**, for 221 ms at p99. The likely cause is that `accept` blocks while Linux grows the table of file descriptors. HTTP now accepts on a thread of its own, and that p99 is 38 ms.
 
-[The results](../docs/fuzzing.md#floods) say what still misses.
+## What the floods still miss
+
+No broker stopped, and no call of a well-behaved client failed. These are single runs of [`keel-lab flood`](../docs/fuzzing.md#floods) at e7e28bdf, on 32 cores, with a limit of 20,000 open files ([raw](results/flood.txt)):
+
+| Flood | Connections a second | Delivery p99 in ms, usual and flooded | HTTP publish p99 in ms | Within twice |
+|---|---|---|---|---|
+| `GARBAGE` | 9,300 | 7.8, 12.3 | 12.0, 16.5 | yes |
+| `OVERSIZED` | 5,500 | 8.1, 14.1 | 9.8, 17.7 | yes |
+| `HALF_OPEN` | 1,100 | 7.2, 9.4 | 8.5, 12.9 | yes |
+| `SLOW` | 2,300 | 7.5, 17.9 | 10.9, 38.1 | **no** |
+| all four at once | 13,700 | 8.0, 70.3 | 9.9, 260.7 | **no** |
+
+Under all four, a broker has GC pauses of 40 to 72 ms, and the flood competes with the brokers for the machine's cores. The pauses probably come from copying thousands of new connections' objects,
+among them those of closed gRPC connections, which a timer of gRPC keeps for 10 s.
+
+With `--secure` the brokers have TLS and access tokens. The flood makes TLS handshakes, and half of its connections to Keel's protocol and HTTP show a token with one small right.
+In two runs of all four kinds, on 32 cores at a load average of 80 to 130, no broker stopped and no well-behaved call failed. Both missed the limit on p99, which rose 3 to 12 times.

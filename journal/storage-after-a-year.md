@@ -50,7 +50,7 @@ The same run showed that a copy with 256 gaps copied them all at each further ga
 
 ## Numbers
 
-`keel-lab age --days 1,40,120,365` at a0dc9cec, one run, on an idle 32-core machine ([raw](results/age.jsonl), [plot](../docs/aging.svg)). No record was refused, and no read was wrong.
+`keel-lab age --days 1,40,120,365` at a0dc9cec, one run, on an idle 32-core machine ([raw](results/age.jsonl), [plot](results/aging.svg)). No record was refused, and no read was wrong.
 
 | Days | Sorted files | Copies | Vnode's segments | Heap, MiB: broker, storage alone | Longest turn, ms: elapsed, CPU | Restart, s | Slowest cold read, ms | Open files | Deleting half, s: metadata, files |
 |---|---|---|---|---|---|---|---|---|---|
@@ -62,6 +62,8 @@ The same run showed that a copy with 256 gaps copied them all at each further ga
 **The longest turn misses 50 ms at 120 and 365 days.** Its thread ran for at most 28 ms of it. That run lacked the collector's flags of `bin/jvm-flags.sh`, which the tool now uses. With them, one run at 365 days had a longest turn
 of 31 ms, a restart of 3.7 s and a cold read of 54 ms ([raw](results/age-broker-flags.jsonl)). It was on another machine, with a load average of about 15, so it does not prove that the flags were the cause.
  On a machine with a load average of over 100, a run at 365 days had a turn of 360 ms, a restart of 11 s and a cold read of 417 ms.
+
+The plotted run predates sorted runs. At 365 days the longest turn of the control and data loops took 95 ms in it, and 31 ms in a later run, against a target of 50.
 
 ## Limits
 
