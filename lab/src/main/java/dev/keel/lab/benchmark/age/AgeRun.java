@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.keel.cli.terminal.Deadline;
 import dev.keel.lab.benchmark.fleet.Folders;
 import dev.keel.lab.benchmark.fleet.PortBlock;
+import dev.keel.lab.benchmark.system.RunDirectories;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.storage.format.FileKind;
 import java.io.IOException;
@@ -32,6 +33,7 @@ public final class AgeRun {
 
   public static AgeFigures run(int days, Path directory) throws IOException, InterruptedException {
     var plan = new AgePlan(days);
+    Path runDirectory = Files.createDirectories(RunDirectories.of(directory.normalize()));
     try (PortBlock ports = PortBlock.claim()) {
       System.err.printf("Writing %d days: %d sorted files.%n", days, plan.files());
       List<Address> addresses =
@@ -47,6 +49,8 @@ public final class AgeRun {
       Folders.delete(cluster.directoryOf(cluster.measured()));
       System.err.println("Measuring its storage engine.");
       return AgeFigures.of(plan, broker, measureStorage(plan, copy));
+    } finally {
+      Folders.delete(runDirectory);
     }
   }
 

@@ -5,14 +5,15 @@ import dev.keel.broker.BrokerSettings;
 import dev.keel.broker.ProcessSupervisor;
 import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.broker.monitoring.BrokerMetrics;
+import dev.keel.lab.benchmark.system.RunDirectories;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.VersionRange;
-import dev.keel.runtime.RunDirectory;
 import dev.keel.runtime.access.Authenticator;
 import dev.keel.runtime.real.HostObserver;
 import dev.keel.runtime.real.RealDisk;
 import dev.keel.runtime.real.RealHost;
+import dev.keel.runtime.real.RealRunDirectory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,7 +61,8 @@ record EmbeddedBroker(RealHost host, RealDisk disk) implements AutoCloseable {
         BrokerNode.start(
             broker.host,
             broker.disk,
-            RunDirectory.NONE,
+            new RealRunDirectory(
+                RunDirectories.of(directory.resolve("..").normalize()), idOf(index), directory),
             settings,
             Authenticator.disabled(),
             BrokerMetrics.in(new PrometheusRegistry()),
