@@ -351,11 +351,12 @@ From 4710103 on, the traffic has tombstones, header lists and event times. Each 
 | 057ece58 | `clients`; load 118, 42 | 4710121 | 3: give_up_records, restart_beside_dead, declared_restore | 272,617 acknowledged, 257,081 stored | 7 | **Failed** on Z2: nothing was acknowledged for 116 s, and three clients gave up. Also 19 records under two ok commits |
 | 057ece58 | `clients --brokers 5`; load 74, 82 | 4710122 | 1: lost_vnode, and a `group skip` | 74,996 records, 16 possible gaps told | 0 | None |
 | 057ece58 | `outside --brokers 3 --plant`; load 74, 38 | 4710123 | 6 | 22,370 calls, 31,840 records | 0 | None. All 48 planted breaches were caught |
+| 40d3f32b | `clients`; load 16, 22 | 4710124 | 3: those of 4710121 | 192,304 acknowledged, 175,166 stored, 12 possible gaps told | 6 | None. The restarts beside a dead broker cost 3.7 s at most |
 
 What the logs say:
 
 - **In 4710103** a peer's watermark set the restored disk aside, 2 s after its start. Giving up the absent disk then left every Raft group one replica, and that disk's return no longer helped. That is [bug 366](../bugs/366-quarantine-of-a-restored-disk.md); 4710119 has its fix.
-- **In 4710121** the restored broker had been admitted, and the status was clean. After a plain kill, a peer told it of the old rollback once more, so it dropped a valid proof, and all waited for the dead broker.
+- **In 4710121** the restored broker had been admitted, and the status was clean. After a plain kill, a peer told it of the old rollback once more, so it dropped a valid proof, and all waited for the dead broker. 5014e906 fixes that, and 4710124 has it.
 - **The 19 records** were under way at the give-up. In the one that was traced, a member got a copy that was then given up, and its commit was answered ok after the wait. Kafka's producer resent the record, and the group committed that copy too. The tool now allows this for those records alone.
 - **In 4710110** Kafka's producer got almost nothing acknowledged for 8 s of the revocation. That was not traced.
 - **A give-up warns only the readers that had the lost records.** One that was behind passes the place unawares, which it cannot after a revival.
