@@ -130,7 +130,7 @@ final class Election {
     }
     boolean granted =
         request.term() > replica.term()
-            && log.compareWith(request.lastIndex(), request.lastTerm()) <= 0
+            && acceptsLog(request.lastIndex(), request.lastTerm())
             && (nowMillis() >= loyalUntilMillis || rival.equals(replica.votedFor()));
     replica.sendAfterFlush(rival, new PreVote(granted ? request.term() : replica.term(), granted));
   }
@@ -152,8 +152,7 @@ final class Election {
 
   void onRequestVote(ReplicaIncarnation candidate, Tenure tenure, RequestVote request) {
     boolean granted =
-        log.compareWith(request.lastIndex(), request.lastTerm()) <= 0
-            && replica.voteFor(candidate, tenure);
+        acceptsLog(request.lastIndex(), request.lastTerm()) && replica.voteFor(candidate, tenure);
     if (granted) {
       preVotes = null;
       stayLoyal(flushMillis -> RaftTimings.LEADER_TIMEOUT_MILLIS);
@@ -224,6 +223,19 @@ final class Election {
             timeoutAtMillis = Math.max(timeoutAtMillis, loyalUntilMillis);
           }
         });
+  }
+
+  /**
+   * A learner may be the last holder of entries that went with an empty disk. It cannot stand, so
+   * its refusal would leave the group without a leader for ever. Its vote endangers nothing that a
+   * voter holds: a candidate that asks for it with an older log is in a joint configuration, and
+   * needs a quorum of the old voters too.
+   */
+  private boolean acceptsLog(long lastIndex, long lastTerm) {
+    RaftConfiguration configuration = log.configuration();
+    return log.compareWith(lastIndex, lastTerm) <= 0
+        || (configuration.learners().contains(replica.self)
+            && configuration.voters().stream().anyMatch(replica.peers::countsAsEmpty));
   }
 
   /** Whether it has voted, for itself or another, in an election that has not timed out. */

@@ -90,10 +90,11 @@ public record RaftConfiguration(
     return all().filter(member -> member.disk().equals(disk)).findFirst();
   }
 
-  /** The tenure that this configuration names for a replica. */
+  /** The tenure that this configuration names for a replica, and not for another on its disk. */
   public Tenure tenureOf(ReplicaIncarnation replica) {
     for (Admission admission : admissions) {
-      if (admission.disk().equals(replica.disk())) {
+      if (admission.disk().equals(replica.disk())
+          && (voters.contains(replica) || learners.contains(replica))) {
         return admission.tenure();
       }
     }

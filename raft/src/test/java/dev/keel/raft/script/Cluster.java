@@ -47,7 +47,7 @@ final class Cluster {
 
   Cluster(int voters) {
     List<ReplicaIncarnation> ids = IntStream.range(0, voters).mapToObj(Cluster::idOf).toList();
-    ids.forEach(id -> add(RaftConfiguration.of(ids, List.of())));
+    ids.forEach(id -> add(id, RaftConfiguration.of(ids, List.of())));
   }
 
   Replica replica(int number) {
@@ -60,7 +60,13 @@ final class Cluster {
 
   /** An empty replica that is not yet a member. */
   Replica newcomer() {
-    return add(RaftConfiguration.UNKNOWN);
+    return add(idOf(replicas.size()), RaftConfiguration.UNKNOWN);
+  }
+
+  /** An empty replica on the disk of one that was removed. */
+  Replica successorOf(Replica former) {
+    return add(
+        new ReplicaIncarnation(former.id.disk(), replicas.size()), RaftConfiguration.UNKNOWN);
   }
 
   RaftTime now() {
@@ -189,8 +195,8 @@ final class Cluster {
     }
   }
 
-  private Replica add(RaftConfiguration configuration) {
-    Replica replica = new Replica(this, idOf(replicas.size()), StoredLog.empty(configuration));
+  private Replica add(ReplicaIncarnation id, RaftConfiguration configuration) {
+    Replica replica = new Replica(this, id, StoredLog.empty(configuration));
     replicas.add(replica);
     connected.add(replica.id);
     return replica;

@@ -102,6 +102,42 @@ class EmptyDiskTest extends ThreeVoters {
   }
 
   @Test
+  void aLearnerThatHasALostEntryVotesForTheHolderOfItsPromotion() {
+    addLearner();
+    StoredLog beforeTheElection = b.copyDisk();
+    cluster.isolate(a);
+    beginToReplace(b);
+    cluster.elect(c);
+    c.write("lost");
+    assertThat(d.applied).containsExactly("lost");
+    b.restore(beforeTheElection);
+    c.giveUp();
+    a.crash();
+    cluster.connect(a, b, d);
+
+    cluster.elect(a);
+
+    assertThat(a.node.term()).isEqualTo(AFTER_A_JUMP);
+    assertThat(d.node.isObsolete()).isTrue();
+  }
+
+  @Test
+  void aLearnersVoteElectsNobodyWhoLacksWhatASurvivingVoterHolds() {
+    addLearner();
+    cluster.isolate(a);
+    beginToReplace(b);
+    cluster.elect(c);
+    c.write("x");
+    c.giveUp();
+    a.crash();
+    cluster.connect(a, b, d);
+
+    assertThat(cluster.canElect(a)).isFalse();
+    cluster.elect(b);
+    assertThat(b.applied).containsExactly("x");
+  }
+
+  @Test
   void aLearnerIsObsoleteIfItsLeaderHasALongerLogOfAnEarlierTerm() {
     StoredLog beforeTheElection = b.copyDisk();
     cluster.isolate(a);

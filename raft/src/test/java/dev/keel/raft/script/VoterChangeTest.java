@@ -152,4 +152,24 @@ class VoterChangeTest extends ThreeVoters {
 
     assertThat(b.leads()).isFalse();
   }
+
+  @Test
+  void aDiskThatJoinsAgainIsNotAdmittedByItsFormerReplicasEntry() {
+    d.losePower();
+    addLearner();
+    heartbeat();
+    assertThat(d.isAdmitted()).isTrue();
+    a.write("x");
+    a.compact();
+    a.reconfigure(now -> now.withoutLearner(d.id));
+    Replica again = cluster.successorOf(d);
+
+    var snapshot = a.node.stored().snapshot();
+    again.resume(new StoredLog(again.copyDisk().state(), snapshot, List.of()), d.tenure());
+    assertThat(again.isAdmitted()).isFalse();
+
+    a.reconfigure(now -> now.withLearner(again.id));
+    heartbeat();
+    assertThat(again.isAdmitted()).isTrue();
+  }
 }
