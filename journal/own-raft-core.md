@@ -49,3 +49,6 @@ Each needs two bad disks in one group at once, and so an accepted loss.
 - The lost entries may include a voter's removal. The survivors then need a voter that has deleted its log, and only `keel cluster recover` helps.
 - If a replica is lost during a move, and another is then restored to before that move, two elections can jump to the same term.
 - If the root loses a split that the parent has made, and every broker that has that map is away when the root goes on, the child's names have no leader. This is argued, and has no test.
+
+One more needs two restored disks, and no operator. A restored replica that a move has removed stays bad until its broker has the map that ends the move, and deletes the log. If a second disk is restored to before
+that move meanwhile, the two can revive the old voters, and lose what was committed since. `underReplicated` waits for each serving broker to answer, but not for that deletion.

@@ -80,3 +80,23 @@ Four failures were the fuzzer's own.
 - It demanded progress without a zone while a replica was about to begin a tenure: an uncommitted entry named a later one, from before its restore.
 - It demanded progress after an accepted loss that included a voter's removal. That voter has deleted its log, so the survivors' configuration has no majority left, and needs a recovery.
 - It promoted a learner whose removal an accepted loss had taken back, and which had deleted its log (1 of 101,025 seeds). Keel promotes only a learner that has caught up.
+
+## A run of half an hour that failed
+
+At 48463ddd, 7 of 280,121 seeds failed. The run began at seed 513770922000000, and the table has the last six digits. None lost an entry with one bad disk.
+
+| Seeds | Breach | Cause | Mended in |
+|---|---|---|---|
+| 119746 | no progress without a zone | A disk joined again, and was sent a snapshot that admitted its former replica. It took that for its own admission, which was never committed. No quorum counted it, since no log named it | the core: `RaftConfiguration.tenureOf` goes by the incarnation |
+| 205302, 227458 | no progress after an accepted loss | A learner was the last holder of lost entries. It could not stand, and refused the one candidate, whose log had an uncommitted promotion of it | the core: `Election.acceptsLog` |
+| 112929, 164555, 260370 | two committed histories | Two restored disks ran in one configuration | the fuzzer's faults |
+| 238301 | no progress after an accepted loss | The loss included the removal of two voters. They led a little longer, removed both bad disks, and then deleted their logs | the fuzzer's demand |
+
+**A learner's vote.** A learner that counts a voter as empty no longer compares logs. A candidate that asks it with an older log is in a joint configuration, whose old voters still compare.
+The condition keeps the refusal wherever nobody has accepted a loss. This is argued, scripted and fuzzed, but the model does not have it.
+
+**Two restored disks.** The fuzzer took a restored disk to be healed once its removal was committed, and then restored another to before that move. But a removed replica votes until it deletes its log.
+In two seeds the pair and a lagging voter were all the old voters, and in the third both had stale proofs. Each of them sees what it would after a power cut or a kill before the move, where it must go on, so no rule of the core can refuse.
+A restored disk is now bad until it is admitted or its log is deleted, which is at most 3 s later than before. The referee is unchanged. [The limit](own-raft-core.md#limits) is real, though.
+
+**A lost removal** was a known limit, which the fuzzer recognized only while both bad disks were members. It now also does when the latest committed configuration names a removed voter, and has no majority that still has a log.

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class DiskFaults {
   private final Group group;
 
-  /** It is bad until it is removed, or admitted in a tenure that began after it went back. */
+  /** It is bad until its log is deleted, or it is admitted in a tenure that began since. */
   private @Nullable Member wentBack;
 
   private Tenure wentBackTo = Tenure.FIRST;
@@ -35,13 +35,13 @@ final class DiskFaults {
       }
       case 2, 3 -> victim.changeMachine();
       case 4 -> lose(victim);
-      default -> sendBack(hasOldDisk() ? requireNonNull(wentBack) : victim);
+      default -> sendBack(hasOldLog() ? requireNonNull(wentBack) : victim);
     }
     victim.start();
   }
 
   void sendBack(Member victim) {
-    if ((hasOldDisk() && !victim.equals(wentBack)) || !mayGoBackBesideALostDisk(victim)) {
+    if ((hasOldLog() && !victim.equals(wentBack)) || !mayGoBackBesideALostDisk(victim)) {
       return;
     }
     group.referee.reachIf(
@@ -61,13 +61,22 @@ final class DiskFaults {
   }
 
   boolean hasOldDisk() {
-    return wentBack != null
-        && !group.mover.isRemoved(wentBack.id)
-        && !(wentBack.isAdmitted() && wentBack.tenure().isAfter(wentBackTo));
+    return wentBack != null && !group.mover.isRemoved(wentBack.id) && !isAdmittedAgain(wentBack);
   }
 
   boolean hasLostDisk() {
     return lost != null && !group.mover.isRemoved(lost.id);
+  }
+
+  /**
+   * A removed replica still votes, in the configurations that name it, until it deletes its log.
+   */
+  private boolean hasOldLog() {
+    return hasOldDisk() || (wentBack != null && !wentBack.isGone() && !isAdmittedAgain(wentBack));
+  }
+
+  private boolean isAdmittedAgain(Member member) {
+    return member.isAdmitted() && member.tenure().isAfter(wentBackTo);
   }
 
   /**
@@ -81,7 +90,7 @@ final class DiskFaults {
   }
 
   private void lose(Member victim) {
-    if (!group.mix.emptyDisks() || hasLostDisk() || (hasOldDisk() && !group.mix.acceptsLoss())) {
+    if (!group.mix.emptyDisks() || hasLostDisk() || (hasOldLog() && !group.mix.acceptsLoss())) {
       return;
     }
     group.trace(() -> "lose " + victim);

@@ -5,7 +5,10 @@ import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.Tenure;
 import dev.keel.raft.core.LogEntry;
 import dev.keel.raft.core.RaftConfiguration;
+import dev.keel.raft.core.RaftEntryPayload.MembershipChange;
 import dev.keel.raft.core.RaftNode;
+import dev.keel.raft.core.RaftQuorum;
+import dev.keel.raft.core.RaftQuorum.Weight;
 import dev.keel.raft.core.StoredLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,6 +35,8 @@ final class Mover {
   private final Map<Slot, List<ReplicaIncarnation>> removals = new HashMap<>();
   private final List<ReplicaIncarnation> removed = new ArrayList<>();
   private final Queue<Member> freed = new ArrayDeque<>();
+  private RaftConfiguration committed = RaftConfiguration.UNKNOWN;
+  private long committedInTerm;
 
   Mover(Group group) {
     this.group = group;
@@ -39,6 +44,14 @@ final class Mover {
 
   boolean isRemoved(ReplicaIncarnation replica) {
     return removed.contains(replica);
+  }
+
+  /** Whether an accepted loss has brought removed voters back, and the others are no majority. */
+  boolean needsRemovedVoters() {
+    return group.mix.acceptsLoss()
+        && committed.voters().stream().anyMatch(this::isRemoved)
+        && !RaftQuorum.isMet(
+            committed, voter -> group.member(voter).isGone() ? Weight.SILENT : Weight.ADMITTED);
   }
 
   void takeStep(RaftNode leader) {
@@ -58,6 +71,13 @@ final class Mover {
   }
 
   void onCommitted(LogEntry entry) {
+    if (entry.payload() instanceof MembershipChange change
+        && (entry.term() == committedInTerm
+            ? entry.index() > committed.index()
+            : entry.term() > committedInTerm)) {
+      committed = change.after();
+      committedInTerm = entry.term();
+    }
     List<ReplicaIncarnation> leaving = removals.remove(new Slot(entry.index(), entry.term()));
     if (leaving != null) {
       removed.addAll(leaving);

@@ -84,7 +84,7 @@ final class Trial {
     group.links.setTrouble(0);
     group.members().forEach(Member::start);
     recoverWithoutAZone();
-    if (hasLostARemoval()) {
+    if (hasLostARemoval() || group.mover.needsRemovedVoters()) {
       return;
     }
     demandProgress("with every disk that is left");
