@@ -119,8 +119,7 @@ final class BatchDecoder {
     List<NewRecord> decoded = new ArrayList<>();
     List<Long> fingerprints = new ArrayList<>();
     HashStream64 contents = Hashing.xxh3_64().hashStream();
-    // KafkaJS and Sarama write 0 there. Java's producer and librdkafka write -1.
-    var digest = new RecordDigest(batch.partitionLeaderEpoch() == 0);
+    var digest = new RecordDigest();
     IntStream.Builder hashes = IntStream.builder();
     boolean ofAll = DecodedBatch.beginsLaterEpoch(batch.producerEpoch(), batch.baseSequence());
     int count = 0;

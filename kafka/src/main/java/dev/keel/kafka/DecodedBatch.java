@@ -5,6 +5,7 @@ import static org.apache.kafka.common.record.internal.RecordBatch.NO_TIMESTAMP;
 import dev.keel.client.Producer;
 import dev.keel.client.Receipt;
 import dev.keel.common.NewRecord;
+import dev.keel.protocol.segment.NullMarks;
 import dev.keel.protocol.segment.RecordHashes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,13 @@ record DecodedBatch(
 
   static boolean beginsLaterEpoch(short epoch, int baseSequence) {
     return epoch > 0 && baseSequence == 0;
+  }
+
+  NullMarks nulls() {
+    return NullMarks.of(
+        records.size(),
+        i -> records.get(i).tombstone(),
+        i -> records.get(i).headerList().stream().anyMatch(header -> header.value() == null));
   }
 
   /**

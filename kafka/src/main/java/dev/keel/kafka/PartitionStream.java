@@ -208,7 +208,8 @@ final class PartitionStream {
         batch.fingerprints().getLast(),
         batch.contents(),
         listener,
-        batch.hashes());
+        batch.hashes(),
+        batch.nulls());
   }
 
   private static CompletableFuture<Void> admit(BatchNotes notes, DecodedBatch first) {

@@ -16,12 +16,6 @@ import java.util.Comparator;
  */
 final class RecordDigest {
   private final HashStream64 hash = Hashing.xxh3_64().hashStream();
-  private final boolean tellsNullFromEmpty;
-
-  /** Only a client that uses its numbers for other records needs {@code tellsNullFromEmpty}. */
-  RecordDigest(boolean tellsNullFromEmpty) {
-    this.tellsNullFromEmpty = tellsNullFromEmpty;
-  }
 
   /** A producer timestamps a record once, so this tells a resend from an equal record. */
   long fingerprintOf(NewRecord record) {
@@ -37,7 +31,6 @@ final class RecordDigest {
   private long finishWith(NewRecord record) {
     add(record.key());
     add(record.value());
-    markIfNull(record.tombstone());
     if (!record.headerList().isEmpty()) {
       record.headerList().stream().sorted(Comparator.comparing(Header::name)).forEach(this::add);
     }
@@ -48,16 +41,9 @@ final class RecordDigest {
     hash.putString(header.name());
     Bytes value = requireNonNullElse(header.value(), Bytes.EMPTY);
     value.asText().ifPresentOrElse(hash::putString, () -> add(value));
-    markIfNull(header.value() == null);
   }
 
   private void add(Bytes field) {
     hash.putBytes(field.array(), field.offset(), field.length()).putInt(field.length());
-  }
-
-  private void markIfNull(boolean isNull) {
-    if (isNull && tellsNullFromEmpty) {
-      hash.putInt(-1);
-    }
   }
 }

@@ -192,7 +192,8 @@ class ProducerBudgetTest {
     var rules = new SequenceRules(true, null, true);
     int records = RecordHashes.MAX_RECORDS;
     var batch =
-        new RecentBatches.Noted(1, records, 0, 0, 0, RecordHashes.of(new int[records]).packed());
+        new RecentBatches.Noted(
+            1, records, 0, 0, 0, RecordHashes.of(new int[records]).packed(), Bytes.EMPTY);
 
     for (int i = 0; i < 300; i++) {
       var name = new ProducerId(i);

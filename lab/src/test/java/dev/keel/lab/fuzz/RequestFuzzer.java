@@ -132,7 +132,8 @@ final class RequestFuzzer implements Fuzzer {
           new TopicRequest.NoteBatch(
               topic.name(),
               name,
-              new RecentBatches.Noted(2, 2, 0, 0, 1, RecordHashes.of(new int[1]).packed()),
+              new RecentBatches.Noted(
+                  2, 2, 0, 0, 1, RecordHashes.of(new int[1]).packed(), Bytes.EMPTY),
               0));
       values.learn(
           new TopicRequest.FindResent(

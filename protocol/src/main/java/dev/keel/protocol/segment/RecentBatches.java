@@ -40,15 +40,22 @@ public record RecentBatches(
    * @param listener the node id of the listener that got it
    * @param packedHashes of all its records while it is one of the last two, and later only of the
    *     first
+   * @param nullBits its {@link NullMarks}
    */
   public record Noted(
-      long first, long last, long fingerprint, long contents, int listener, Bytes packedHashes) {
+      long first,
+      long last,
+      long fingerprint,
+      long contents,
+      int listener,
+      Bytes packedHashes,
+      Bytes nullBits) {
     public RecordHashes hashes() {
       return new RecordHashes(packedHashes);
     }
 
     private boolean isSameAs(Noted other) {
-      return first == other.first && last == other.last && contents == other.contents;
+      return first == other.first && last == other.last && !differsFrom(other);
     }
 
     private boolean overlaps(Noted other) {
@@ -56,12 +63,17 @@ public record RecentBatches(
     }
 
     private boolean differsFrom(Noted other) {
-      if (first == other.first && last == other.last) {
-        return contents != other.contents;
+      if (first > other.first) {
+        return other.differsFrom(this);
       }
-      return first <= other.first
-          ? hashes().differFrom(other.hashes(), other.first - first)
-          : other.differsFrom(this);
+      long index = other.first - first;
+      long shared = Math.min(last, other.last) - other.first + 1;
+      if (new NullMarks(nullBits).differFrom(new NullMarks(other.nullBits), index, shared)) {
+        return true;
+      }
+      return (index == 0 && last == other.last)
+          ? contents != other.contents
+          : hashes().differFrom(other.hashes(), index);
     }
 
     private long hashedBelow() {
@@ -70,11 +82,12 @@ public record RecentBatches(
 
     private Noted hashing(int records) {
       return new Noted(
-          first, last, fingerprint, contents, listener, hashes().first(records).packed());
+          first, last, fingerprint, contents, listener, hashes().first(records).packed(), nullBits);
     }
 
     private Noted resent() {
-      return new Noted(first, last, fingerprint, contents, SEVERAL_LISTENERS, packedHashes);
+      return new Noted(
+          first, last, fingerprint, contents, SEVERAL_LISTENERS, packedHashes, nullBits);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.keel.client.internal.produce;
 import dev.keel.client.ProducerOptions;
 import dev.keel.client.internal.session.ClientSession;
 import dev.keel.protocol.segment.NameClaim;
+import dev.keel.protocol.segment.NullMarks;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.RecentBatches;
 import dev.keel.protocol.segment.RecordHashes;
@@ -71,9 +72,21 @@ public final class BatchNotes {
   }
 
   public static RecentBatches.Noted noteOf(
-      long first, long last, long fingerprint, long contents, int listener, RecordHashes hashes) {
+      long first,
+      long last,
+      long fingerprint,
+      long contents,
+      int listener,
+      RecordHashes hashes,
+      NullMarks nulls) {
     return new RecentBatches.Noted(
-        onWire(first), onWire(last), fingerprint, contents, listener, hashes.packed());
+        onWire(first),
+        onWire(last),
+        fingerprint,
+        contents,
+        listener,
+        hashes.packed(),
+        nulls.bits());
   }
 
   private <R> CompletableFuture<R> call(TopicRequest<R> request) {
