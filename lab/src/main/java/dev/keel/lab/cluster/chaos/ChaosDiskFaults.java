@@ -6,6 +6,7 @@ import dev.keel.lab.checker.FaultEffect;
 import dev.keel.lab.checker.recording.FaultLog;
 import dev.keel.lab.cluster.traffic.RandomChoices;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Tenure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -19,7 +20,8 @@ import java.util.stream.Stream;
 
 /**
  * Faults of one broker's disk, kept within what is promised. Each begins in a cluster that is whole
- * and ends once it is whole again, and a disk loses only what its peers have had time to hear of.
+ * and ends once it is whole again, and a damaged file loses only what its peers have had time to
+ * hear of.
  */
 record ChaosDiskFaults(
     int victim,
@@ -55,11 +57,11 @@ record ChaosDiskFaults(
     wiped.end();
   }
 
-  /** Other faults wait until the broker has asked its peers, which must be reachable. */
   void rollBack(DiskId old, Runnable meanwhile) {
     Path copy = Path.of(disk() + ".copy");
     whilePaused(() -> Folders.copy(disk(), copy));
-    waiter().pass(WATERMARK_SPREAD_TIME.plus(random.millis(1, 5_000)));
+    Tenure before = health.awaitTenure(old);
+    waiter().pass(random.millis(500, 9_000));
     whileDead(
         () -> {
           Folders.delete(disk());
@@ -69,9 +71,8 @@ record ChaosDiskFaults(
             processes.processes().machine(victim).loseMemory();
           }
         });
-    health.awaitNewDisk(name(), old);
     meanwhile.run();
-    health.awaitRebuilt(name(), old);
+    health.awaitAdmitted(old, before);
   }
 
   /** Three brokers cannot make up for one, so there it returns once it has been taken for lost. */

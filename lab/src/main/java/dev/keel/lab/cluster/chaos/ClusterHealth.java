@@ -8,6 +8,7 @@ import dev.keel.lab.cluster.traffic.AdmissionLog;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Tenure;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
@@ -60,6 +61,16 @@ final class ClusterHealth {
 
   void awaitNewDisk(String broker, DiskId old) {
     await(broker + " came back as a new disk", status -> hasNewDisk(broker, old, status));
+  }
+
+  Tenure awaitTenure(DiskId disk) {
+    return await(disk + " was up", status -> status.view().isUp(disk)).view().tenureOf(disk);
+  }
+
+  void awaitAdmitted(DiskId disk, Tenure before) {
+    await(
+        disk + " was admitted in a new tenure",
+        status -> status.view().tenureOf(disk).isAfter(before) && isWhole(status, brokers));
   }
 
   void awaitRebuilt(String broker, DiskId old) {
