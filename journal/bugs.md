@@ -345,6 +345,8 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [401](bugs/401-lag-of-a-hot-key.md) | The lag of a hot key was an eighth of the truth | fixed |
 | [402](bugs/402-abandoned-groups-hide-a-stalled-one.md) | Abandoned groups hid a stalled one from the alerts | fixed |
 | [410](bugs/410-revocation-lost-by-a-restore.md) | A restored disk let a revoked token work again | fixed |
+| [411](bugs/411-removed-replica-with-an-old-map.md) | The status allowed a second restore while the first disk could still vote | fixed |
+| [412](bugs/412-resend-with-nulls-across-the-upgrade.md) | A Kafka resend with a null was stored twice across the upgrade | fixed |
 | [420](bugs/420-released-build-mixes.md) | A new broker joined a cluster of 9e5c7478 | fixed |
 | [421](bugs/421-containers-lose-the-proof.md) | Containers on one host lost the continuity proof | fixed |
 | [422](bugs/422-wait-is-silent-with-tokens.md) | With access tokens, a wait raised no alert and looked like a dead cluster | fixed |

@@ -51,4 +51,4 @@ Each needs two bad disks in one group at once, and so an accepted loss.
 - If the root loses a split that the parent has made, and every broker that has that map is away when the root goes on, the child's names have no leader. This is argued, and has no test.
 
 One more needs two restored disks, and no operator. A restored replica that a move has removed stays bad until its broker has the map that ends the move, and deletes the log. If a second disk is restored to before
-that move meanwhile, the two can revive the old voters, and lose what was committed since. `underReplicated` waits for each serving broker to answer, but not for that deletion.
+that move meanwhile, the two can revive the old voters, and lose what was committed since. So `underReplicated` is not 0 until each serving broker has the map that ends the move ([bug 411](bugs/411-removed-replica-with-an-old-map.md)).

@@ -3,6 +3,7 @@ package dev.keel.broker.root;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.cluster.Membership;
+import dev.keel.broker.cluster.map.ClusterMapStore;
 import dev.keel.broker.cluster.map.RootCommand;
 import dev.keel.broker.cluster.map.RootState;
 import dev.keel.broker.raft.RaftHost;
@@ -117,7 +118,17 @@ public final class RootReplica implements RoleListener<RootCommand, ClusterMap> 
                     new RootStatus(
                         view.map().epoch(),
                         unreachable.stream().flatMap(List::stream).toList(),
-                        allVotersLive,
+                        allVotersLive && allHave(view.map()),
                         view.map().ring().vnodes().size()))));
+  }
+
+  /**
+   * A broker with an older map may still run a replica that a move has removed. If its disk was
+   * restored, one more restored disk could revive the old voters with it.
+   */
+  private boolean allHave(ClusterMap map) {
+    ClusterMapStore store = membership.mapStore();
+    return store.epoch() == map.epoch()
+        && map.serving().stream().map(Broker::disk).noneMatch(store.peerEpochs()::hasAnotherMap);
   }
 }

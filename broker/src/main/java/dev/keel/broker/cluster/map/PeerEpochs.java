@@ -23,6 +23,11 @@ public final class PeerEpochs {
     this.loop = loop;
   }
 
+  /** Whether its last message since this broker's map changed had another epoch. */
+  public boolean hasAnotherMap(DiskId peer) {
+    return disagreements.containsKey(peer);
+  }
+
   public boolean keepsAnotherMap(DiskId peer) {
     Disagreement seen = disagreements.get(peer);
     return seen != null && seen.lastNanos() - seen.firstNanos() >= TIME_TO_AGREE.toNanos();
