@@ -155,6 +155,13 @@ class SecondRecoveryTest {
           .as("doublings to move %s off %s and %s", history.replicas(), holders, witnesses)
           .isLessThan(8);
       cluster.await(cluster.admin().splitAllVnodes());
+      if (doublings == 6) {
+        // Balancing may leave the vnode on a witness for good. A drain moves copies too, so it
+        // comes last.
+        history.replicas().stream()
+            .filter(witnesses::contains)
+            .forEach(witness -> cluster.await(cluster.admin().drains().drain(witness.toString())));
+      }
       cluster.runFor(Duration.ofSeconds(30));
     } while (history.replicas().containsAll(holders)
         || !Collections.disjoint(history.replicas(), witnesses));
