@@ -17,8 +17,11 @@ For the second cause, a sealed segment's start can now rise. Raising only the fl
 
 A topic is trimmed only while it exceeds what the documents allow, so segments that were rolled for their retention are not read.
 
+The first trim overlooked a quiet copy's extents, since no test had other segments' writes between its appends. A seek searched an extent that was all dropped, so a start from a time passed kept records, or failed.
+And a copy that was emptied and filled again kept its old gaps, so a search of its files threw. A seek now passes over dropped extents, and an emptied copy forgets its gaps.
+
 Two limits remain. Nothing orders the records of different ranges, so each range keeps the whole size. And if an operator gives up the entries of both the lower retention and the trim, readers of the dropped part wait until the retention is lowered again.
 
-**Test:** `SizeRetentionTest`, `TrimmedSegmentTest`, and `RetentionAfterRecoveryTest.aTrimmedSegmentIsReadFromItsNewStartAndHidesNoGap`.
+**Test:** `SizeRetentionTest`, `TrimmedSegmentTest`, `TrimTest`, `AgingTest`, and `RetentionAfterRecoveryTest.aTrimmedSegmentIsReadFromItsNewStartAndHidesNoGap`.
 
 **Cost:** a change of settings may roll each range once. While a vnode is away, each of its segments that is due for a roll keeps one request waiting. A trim reads what stays of its segment, at the rate of repairs.

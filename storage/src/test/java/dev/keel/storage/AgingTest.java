@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The number of files, and the cost of reads and deletions, as a broker grows old. */
 class AgingTest {
@@ -79,6 +81,38 @@ class AgingTest {
     }
   }
 
+  /** The files of its first extent no longer have anything of it. */
+  @ParameterizedTest(name = "its last record is in memory: {0}")
+  @ValueSource(booleans = {true, false})
+  void aTrimmedQuietSegmentIsSoughtFromItsNewStart(boolean inMemory) {
+    StorageFixture fixture = start(0, FILE_BYTES);
+    writeBursts(fixture, 4);
+    fixture.segments().trim(QUIET, 2);
+    fixture.idle();
+    if (inMemory) {
+      fixture.append(QUIET, 10);
+    }
+
+    assertThat(seek(fixture, 0)).isEqualTo(Result.ok(2L));
+    assertThat(seek(fixture, 3)).isEqualTo(Result.ok(3L));
+  }
+
+  @Test
+  void aQuietCopyThatATrimEmptiedIsFilledSoughtAndDeleted() {
+    StorageFixture fixture = start(0, FILE_BYTES);
+    writeBursts(fixture, 4);
+    fixture.segments().trim(QUIET, 10);
+    writeBursts(fixture, 2);
+    Result<Long> found = seek(fixture, 0);
+
+    fixture.segments().delete(QUIET);
+    fixture.idle();
+    fixture.cutPowerAndRestart();
+
+    assertThat(found).isEqualTo(Result.ok(10L));
+    assertThat(fixture.readOn(QUIET, 10)).isEmpty();
+  }
+
   @Test
   void deletingHalfOfTheHistoryRefusesNoRecordAndTakesFewCheckpoints() {
     StorageFixture fixture = start(0, FILE_BYTES);
@@ -109,6 +143,15 @@ class AgingTest {
     }
     fixture.idle();
     return quiet;
+  }
+
+  /** Each record of the quiet segment has a file, and several of another segment follow it. */
+  private static void writeBursts(StorageFixture fixture, int records) {
+    for (int file = 0; file < 8 * records; file++) {
+      fixture.fill(List.of(file % 8 == 0 ? QUIET : segment(1, 0)), 1, FILE_BYTES);
+      fixture.world.runFor(Duration.ofMillis(50));
+    }
+    fixture.idle();
   }
 
   private static Result<Long> seek(StorageFixture fixture, long timestampMillis) {

@@ -44,6 +44,11 @@ final class AppendGaps {
     }
   }
 
+  void clear() {
+    fields = NONE;
+    size = 0;
+  }
+
   /** The extent before the first gap that passes a test which all later gaps pass too. */
   AppendSpan extentBefore(Predicate<Gap> test, AppendSpan whole) {
     return extent(BinarySearch.firstIndex(size, index -> test.test(gap(index))), whole);

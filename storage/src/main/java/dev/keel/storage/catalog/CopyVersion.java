@@ -86,9 +86,10 @@ public final class CopyVersion {
     return gaps.extentBefore(gap -> gap.end() > position, span());
   }
 
-  /** The extent that has the first batch with at least this timestamp. */
+  /** The extent that has the first batch with at least this timestamp, of those not trimmed. */
   public AppendSpan extentReaching(long timestampMillis) {
-    return gaps.extentBefore(gap -> gap.lastTimestampMillis() >= timestampMillis, span());
+    return gaps.extentBefore(
+        gap -> gap.end() > start && gap.lastTimestampMillis() >= timestampMillis, span());
   }
 
   int number() {
@@ -106,6 +107,7 @@ public final class CopyVersion {
     if (isEmpty()) {
       start = batch.position();
       firstAppend = appendNumber;
+      gaps.clear(); // A trim may have emptied it, and no gap may lie before its span.
     } else {
       check(batch.position() == end, "a batch begins at the end of its copy");
     }
