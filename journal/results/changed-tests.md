@@ -21,3 +21,11 @@ Each test and checker that was changed or deleted after 9e5c7478 was compared wi
 | The Raft fuzzer | A loss needs a trial that accepts one, and a jump. It leaves out one unsafe case with two bad disks, which [the model](../restart-rule-model.md) shows |
 | Tests that awaited a quarantine; promises D6 and X24 | Changed with 366: an old disk catches up. They await full replication |
 | `longest_waits` | As strict: a backlog has its own column, and still fails `--target` |
+| The Raft fuzzer, `DiskFaults.hasOldLog` | **Looser, after a failed run.** It no longer restores a second disk while a removed, restored replica has its log. That is two bad disks, but the status had allowed it: [411](../bugs/411-removed-replica-with-an-old-map.md). The referee is unchanged |
+| The Raft fuzzer, `Mover.needsRemovedVoters` | Looser, after a failed run, and for progress only. It needs a trial that accepts a loss, and a committed configuration that has no majority with a log |
+| `give_up_records`, "under two ok commits" | **Looser, after a failed run**, but no wrong answer: the resend of a given-up record has another `id`. [The guarantees](../../docs/guarantees-in-detail.md#after-a-disk-is-given-up) said so only after that run, and one of its 19 cases was traced. The checker compares no ids there, so it excuses one more commit of every record that was then unanswered |
+| `give_up` and `give_up_records`, the exported tails | As strict: the comparison moved to the checker, and a reader that had a lost record must now be told |
+| `Operator.awaitHealth` | As strict: the JSON has the list that the text used to come from |
+| `ChaosDiskFaults.rollBack` | Changed with 366: it awaits a new tenure and a whole cluster. Stricter in that it no longer waits for the peers to hear of the lost writes |
+| `LoneRestoreMembersTest` | Three more stories, of which 375's is expected to fail. It no longer asserts that the disk escapes quarantine |
+| 209, 278, 291 | The same assertions, no longer expected to fail. 209's tests missed [two faults of its fix](../bugs/209-retention-size-frees-nothing-when-full.md) |
