@@ -16,7 +16,7 @@ import java.util.Set;
 final class LoadReporter {
   private final DataContext context;
   private final LoadShedder shedder;
-  private final Set<SegmentWriter> used = new LinkedHashSet<>();
+  private final Set<MeteredSegment> used = new LinkedHashSet<>();
   private long lastReportNanos;
 
   LoadReporter(DataContext context, LoadShedder shedder) {
@@ -26,7 +26,7 @@ final class LoadReporter {
     context.loop().every(SegmentLoad.REPORT_PERIOD, this::report);
   }
 
-  void note(SegmentWriter writer) {
+  void note(MeteredSegment writer) {
     used.add(writer);
   }
 
@@ -34,7 +34,7 @@ final class LoadReporter {
     Duration period = Duration.ofNanos(context.loop().nanoTime() - lastReportNanos);
     lastReportNanos += period.toNanos();
     Map<VnodeId, List<SegmentLoad>> byVnode = new LinkedHashMap<>();
-    for (SegmentWriter writer : used) {
+    for (MeteredSegment writer : used) {
       SegmentLoad load = writer.readMeter(period);
       shedder.note(load, period);
       if (!load.isQuiet()) {

@@ -29,7 +29,7 @@ final class LoadShedder {
   private static final Duration MOVE_TIMEOUT = Duration.ofSeconds(2);
 
   private final DataContext context;
-  private final Map<SegmentId, SegmentWriter> writing;
+  private final Map<SegmentId, ? extends MeteredSegment> writing;
   private final Deque<SheddingPlan.Move> moves = new ArrayDeque<>();
   private Map<SegmentId, Double> work = new LinkedHashMap<>();
   private @Nullable ClusterView view;
@@ -38,7 +38,7 @@ final class LoadShedder {
   private int windowsDue;
   private boolean moving;
 
-  LoadShedder(DataContext context, Map<SegmentId, SegmentWriter> writing) {
+  LoadShedder(DataContext context, Map<SegmentId, ? extends MeteredSegment> writing) {
     this.context = context;
     this.writing = writing;
     this.windowStartNanos = context.loop().nanoTime();
@@ -89,7 +89,7 @@ final class LoadShedder {
   private void moveNext() {
     while (!moving && !moves.isEmpty()) {
       SheddingPlan.Move move = moves.remove();
-      SegmentWriter writer = writing.get(move.segment());
+      MeteredSegment writer = writing.get(move.segment());
       if (writer != null && !move.to().equals(context.self())) {
         moving = true;
         context

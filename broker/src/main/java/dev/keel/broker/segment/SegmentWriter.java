@@ -37,7 +37,7 @@ import java.util.List;
  * has flushed. A segment has one writer for life, which never resumes once it has stopped, so every
  * copy is a prefix of one sequence.
  */
-final class SegmentWriter implements SegmentTail {
+final class SegmentWriter implements SegmentTail, MeteredSegment {
   static final Failure NOT_WRITER =
       Failure.refused(ErrorCode.MOVED, "This broker is not writing that segment.");
 
@@ -254,11 +254,13 @@ final class SegmentWriter implements SegmentTail {
     return descriptor.openedIn();
   }
 
-  TopicName topic() {
+  @Override
+  public TopicName topic() {
     return topic;
   }
 
-  SegmentLoad readMeter(Duration period) {
+  @Override
+  public SegmentLoad readMeter(Duration period) {
     return meter.read(topic, segment.id(), period);
   }
 
