@@ -2,7 +2,6 @@ package dev.keel.broker.raft;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.Tenure;
@@ -23,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A simulated machine that runs a {@link RaftHost} on real storage. */
 final class RaftMachine {
+  private static final long MIN_BYTES_BETWEEN_SNAPSHOTS = 1 << 20;
+
   private record Running(
       Loop loop, StallingRaftLogStore raftLogs, RaftHost raft, Map<VnodeId, ReplicaProbe> probes) {}
 
@@ -59,7 +60,7 @@ final class RaftMachine {
             (to, group, bytes) -> transport.send(disk, to, group, bytes),
             transport,
             () -> 0,
-            MetadataSettings.DEFAULT.minBytesBetweenSnapshots());
+            MIN_BYTES_BETWEEN_SNAPSHOTS);
     process = new Running(loop, raftLogs, raft, new HashMap<>());
   }
 
