@@ -21,7 +21,9 @@ import dev.keel.broker.raft.api.DiskFacts;
 import dev.keel.broker.root.RootRecovery;
 import dev.keel.broker.root.RootReplica;
 import dev.keel.broker.root.RootWitness;
+import dev.keel.broker.root.VnodeRecoveryPlanner;
 import dev.keel.broker.vnode.ControlContext;
+import dev.keel.broker.vnode.RecoveryFromCopies;
 import dev.keel.broker.vnode.VnodeHost;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.BrokerCondition;
@@ -32,6 +34,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Era;
 import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.Tenure;
+import dev.keel.protocol.cluster.VnodeRecoveryPlan;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.wire.BetweenBrokers;
@@ -186,6 +189,7 @@ final class ControlPlane implements RpcHandler {
             raft,
             membership,
             root,
+            new RecoveryFromCopies(),
             metrics.state());
     this.rootWitness = new RootWitness(loop, membership, raft, vnodes::mapsOfLoggedSplits);
     this.rootRecovery = new RootRecovery(loop, membership);
@@ -378,7 +382,7 @@ final class ControlPlane implements RpcHandler {
                               new ReplicaMove.Report(
                                   stage, raft.newcomersOutOfReach(moveReplica.group()))));
       case InspectRoot inspect -> root.inspect(inspect.replyTo(done));
-      case Request.RecoverVnode recover -> root.recoverVnode(recover, recover.replyTo(done));
+      case Request.RecoverVnode recover -> recoverVnode(recover, recover.replyTo(done));
       case Request.SplitVnode split -> root.splitVnode(split, split.replyTo(done));
 
       case Request.RecoverRoot recover -> rootRecovery.recover(recover, recover.replyTo(done));
@@ -389,6 +393,11 @@ final class ControlPlane implements RpcHandler {
       case DataRequest<?> misdirected ->
           done.refuse(ErrorCode.BAD_REQUEST, "Records do not travel on a control connection.");
     }
+  }
+
+  private void recoverVnode(Request.RecoverVnode request, Callback<VnodeRecoveryPlan> done) {
+    root.ifLeading(
+        done, () -> new VnodeRecoveryPlanner(membership, loop.random()).answer(request, done));
   }
 
   @Override

@@ -18,7 +18,6 @@ import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.RootStatus;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.cluster.VnodeRecoveryPlan;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
@@ -88,12 +87,12 @@ public final class RootReplica implements RoleListener<RootCommand, ClusterMap> 
     }
   }
 
-  public void recoverVnode(Request.RecoverVnode request, Callback<VnodeRecoveryPlan> done) {
+  /** Runs {@code action} if this replica leads, and otherwise sends the caller to the leader. */
+  public void ifLeading(Callback<?> done, Runnable action) {
     if (controller == null) {
       done.fail(Failure.notLeader(raft.likelyLeaderOf(VnodeId.ROOT)));
     } else {
-      new VnodeRecoveryPlanner(membership, requireNonNull(membership.view()), loop.random())
-          .answer(request, done);
+      action.run();
     }
   }
 

@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * vnode its survivor and two new replicas, raises its {@link RecoveryFence}, and takes the lost
  * replicas off the roster. All the rest follows from that map.
  */
-final class VnodeRecoveryPlanner {
+public final class VnodeRecoveryPlanner {
   private static final Logger LOG = LoggerFactory.getLogger(VnodeRecoveryPlanner.class);
 
   private final Membership membership;
@@ -47,14 +47,14 @@ final class VnodeRecoveryPlanner {
   private final ClusterMap map;
   private final RandomGenerator random;
 
-  VnodeRecoveryPlanner(Membership membership, ClusterView view, RandomGenerator random) {
+  public VnodeRecoveryPlanner(Membership membership, RandomGenerator random) {
     this.random = random;
     this.membership = membership;
-    this.view = view;
+    this.view = Objects.requireNonNull(membership.view());
     this.map = view.map();
   }
 
-  void answer(Request.RecoverVnode request, Callback<VnodeRecoveryPlan> done) {
+  public void answer(Request.RecoverVnode request, Callback<VnodeRecoveryPlan> done) {
     Vnode vnode = map.ring().find(request.vnode()).orElse(null);
     VnodeRecoveryPlan accepted = request.accepted();
     if (view.inMinority()) {

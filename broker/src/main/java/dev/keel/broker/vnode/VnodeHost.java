@@ -56,6 +56,7 @@ public final class VnodeHost {
   private final Membership membership;
   private final LocalLeaderTable leaders;
   private final RootReplica root;
+  private final VnodeRecoverer recoverer;
   private final LedVnodeSampler sampler;
   private final Map<VnodeId, VnodeLeader> led = new HashMap<>();
   private final Map<VnodeId, VnodeRoleListener> replicas = new LinkedHashMap<>();
@@ -70,8 +71,10 @@ public final class VnodeHost {
       RaftHost raft,
       Membership membership,
       RootReplica root,
+      VnodeRecoverer recoverer,
       StateMetrics metrics) {
     this.root = root;
+    this.recoverer = recoverer;
     this.context = context;
     this.raft = raft;
     this.membership = membership;
@@ -338,7 +341,7 @@ public final class VnodeHost {
       root.start(replicaSet, leaders.watching(group, root));
     } else {
       if (raft.awaitsRecovery(group, replicaSet)) {
-        VnodeRecovery.begin(context, raft, group, replicaSet);
+        recoverer.begin(context, raft, group, replicaSet);
       }
       VnodeRoleListener vnodeRoleListener = new VnodeRoleListener(group);
       replicas.put(group, vnodeRoleListener);
@@ -365,7 +368,7 @@ public final class VnodeHost {
     final VnodeState state = new VnodeState(context.metadata(), takingHandovers::request);
     @Nullable DiskId predecessor;
     @Nullable VnodeSplitter splitter;
-    @Nullable VnodeRecovery recovery;
+    @Nullable Runnable stopRecovery;
 
     VnodeRoleListener(VnodeId vnode) {
       this.vnode = vnode;
@@ -374,14 +377,14 @@ public final class VnodeHost {
     @Override
     public void lead(Leadership<VnodeCommand, Done> leadership) {
       if (state.isRecovering()) {
-        recovery =
-            new VnodeRecovery(
+        stopRecovery =
+            recoverer.finish(
                 context,
                 vnode,
                 leadership,
                 state,
                 () -> {
-                  recovery = null;
+                  stopRecovery = null;
                   lead(leadership);
                   leaders.wake(vnode);
                 });
@@ -464,9 +467,9 @@ public final class VnodeHost {
 
     @Override
     public void resign() {
-      Optional.ofNullable(recovery).ifPresent(VnodeRecovery::resign);
+      Optional.ofNullable(stopRecovery).ifPresent(Runnable::run);
       Optional.ofNullable(splitter).ifPresent(VnodeSplitter::resign);
-      recovery = null;
+      stopRecovery = null;
       splitter = null;
       stopServing();
     }

@@ -1,17 +1,12 @@
 package dev.keel.broker.vnode;
 
-import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.raft.api.Leadership;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.recovery.ArcRebuild;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.Done;
-import dev.keel.protocol.cluster.ReplicaSet;
-import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Term;
-import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import java.time.Duration;
@@ -45,23 +40,6 @@ final class VnodeRecovery implements Leadership<TopicCommand, Done> {
     this.state = state;
     this.onRecovered = onRecovered;
     context.loop().execute(this::attempt);
-  }
-
-  /** The survivor's part. A split that was ordered since has yet to be made, so its arc counts. */
-  static void begin(ControlContext context, RaftHost raft, VnodeId id, ReplicaSet replicaSet) {
-    Ring ring = context.router().ring();
-    Vnode vnode = ring.find(id).orElseThrow();
-    Vnode upperEnd =
-        ring.pendingChildren().stream()
-            .filter(child -> id.equals(child.parent()))
-            .findFirst()
-            .orElse(vnode);
-    raft.recover(
-        id,
-        replicaSet,
-        Codec.of(VnodeCommand.class),
-        new VnodeState(context.metadata(), () -> {}),
-        new VnodeCommand.BeginRecovery(vnode.fence().floor(), ring.lastHashOf(upperEnd)));
   }
 
   void resign() {
