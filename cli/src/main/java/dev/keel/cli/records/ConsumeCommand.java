@@ -10,7 +10,6 @@ import dev.keel.cli.terminal.SignalHandler;
 import dev.keel.client.Page;
 import dev.keel.client.Start;
 import dev.keel.client.internal.InternalClient;
-import dev.keel.client.internal.read.RecordStreams;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
@@ -141,7 +140,7 @@ public final class ConsumeCommand implements Runnable {
         return source.poll(count, POLL_WAIT).join();
       } catch (CompletionException e) {
         if (e.getCause() instanceof KeelException why
-            && Failure.of(why).equals(RecordStreams.OVER_QUOTA)) {
+            && Failure.of(why).equals(Failure.POLL_OVER_QUOTA)) {
           return null;
         }
         boolean certain = ErrorReporter.is(e, ErrorCode.CURSOR_EXPIRED);

@@ -23,6 +23,12 @@ public record Failure(
           ErrorCode.MINORITY,
           "The broker can reach fewer than half of the cluster's brokers: try the others, or check the network.");
 
+  /** Why a first poll got nothing, if that was no outage. */
+  public static final Failure POLL_OVER_QUOTA =
+      refused(
+          ErrorCode.UNAVAILABLE,
+          "The records are waiting for the access token's quota: poll again.");
+
   /** The one reason for not being ready that only a restart may mend. */
   public static final Failure STUCK =
       refused(ErrorCode.UNAVAILABLE, "One of this broker's threads is stuck: restart the broker.");

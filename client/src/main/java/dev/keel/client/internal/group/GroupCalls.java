@@ -13,11 +13,8 @@ import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.FencingToken;
-import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberRef;
-import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.GroupRequest.Commit;
-import dev.keel.protocol.wire.GroupRequest.Join;
 import dev.keel.protocol.wire.GroupRequest.Leave;
 import dev.keel.protocol.wire.GroupRequest.Sync;
 import java.util.List;
@@ -52,7 +49,7 @@ public final class GroupCalls {
     List<String> names = List.copyOf(topics);
     return session.submit(
         done -> {
-          var join = joinRequest(session, group, names, position).by(owner);
+          var join = JoinOperation.request(session, group, names, position).by(owner);
           JoinOperation.run(session, again ? join.repeated(join.nonce()) : join, done);
         });
   }
@@ -112,14 +109,5 @@ public final class GroupCalls {
     requireNonNull(memberRef);
     return session.submit(
         done -> session.call(new Leave(memberRef.group(), memberRef.member()), done));
-  }
-
-  static Join joinRequest(
-      ClientSession session, String group, List<String> topics, StartPosition start) {
-    return new Join(
-        new GroupName(group),
-        session.loop().random().nextLong(),
-        topics.stream().map(TopicName::new).toList(),
-        start);
   }
 }

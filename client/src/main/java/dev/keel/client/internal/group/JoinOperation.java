@@ -3,12 +3,16 @@ package dev.keel.client.internal.group;
 import dev.keel.client.internal.session.ClientSession;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.Outcome;
+import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.GroupRequest.GetGeneration;
 import dev.keel.protocol.wire.GroupRequest.Join;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * Joins a group under its current generation, so that a late copy of the request has no effect. It
@@ -30,6 +34,15 @@ final class JoinOperation {
 
   static void run(ClientSession session, Join join, Callback<Assignment> done) {
     new JoinOperation(session, join, done).attempt();
+  }
+
+  static Join request(
+      ClientSession session, String group, List<String> topics, StartPosition start) {
+    return new Join(
+        new GroupName(group),
+        session.loop().random().nextLong(),
+        topics.stream().map(TopicName::new).toList(),
+        start);
   }
 
   private void attempt() {

@@ -59,7 +59,7 @@ public final class KeelConsumer implements GroupConsumer {
                   session,
                   streams,
                   heartbeats,
-                  GroupCalls.joinRequest(session, group, names, position),
+                  JoinOperation.request(session, group, names, position),
                   maxPollInterval);
           membership.join(
               done.delegateFailure(

@@ -3,7 +3,6 @@ package dev.keel.client.internal.read;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.client.internal.session.ClientSession;
-import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.wire.Notice;
@@ -18,12 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's open {@link RecordStream}s, by stream number. It routes incoming batches to them. */
 public final class RecordStreams implements ConnectionPool.Listener {
-  /** Why a first poll got nothing, if that was no outage. */
-  public static final Failure OVER_QUOTA =
-      Failure.refused(
-          ErrorCode.UNAVAILABLE,
-          "The records are waiting for the access token's quota: poll again.");
-
   private static final int SHARED_BYTES = 128 << 20;
   private static final Duration OVER_QUOTA_HOLDS = Duration.ofSeconds(3);
 
@@ -54,7 +47,7 @@ public final class RecordStreams implements ConnectionPool.Listener {
 
   Failure explainSilence() {
     return session.loop().nanoTime() - overQuotaUntilNanos < 0
-        ? OVER_QUOTA
+        ? Failure.POLL_OVER_QUOTA
         : RecordStream.SOURCE_UNREACHABLE;
   }
 
