@@ -62,7 +62,7 @@ class GatewayTest {
       GET /v1/topics/t/records?max=0 | ``                 | 'max' must be at least 1
       GET /v1/topics/t/records?waitMs=-1 | ``             | 'waitMs' must be a whole number
       GET /v1/topics/t/records?skipExpired=yes | ``       | 'skipExpired' must be true or false
-      GET /v1/topics/t/records?from=2027-01-04 | ``       | Write a time like
+      GET /v1/topics/t/records?from=2027-01-04 | ``       | like 2027-01-04T15:00:00Z
       GET /v1/search/topics?limit=0 | ``                  | Give a limit from 1 to 500
       GET /v1/search/groups?after=billing | ``            | 'after' must be the 'next' of an earlier page
       POST /v1/topics/t/split | {}                        | 'key' or 'keyBase64' must be given

@@ -179,7 +179,8 @@ final class MembershipNode {
   /** Whether this broker holds the present boot of another to be up. */
   boolean sees(MembershipNode other) {
     Boot boot = other.running().identity().boot();
-    return isFormed()
+    BrokerLiveness seen = isFormed() ? view().liveness().get(other.disk()) : null;
+    return seen != null
         && new BrokerLiveness(
                 other.disk(),
                 boot,
@@ -188,8 +189,8 @@ final class MembershipNode {
                 other.http(),
                 BrokerCondition.HEALTHY,
                 false,
-                view().tenureOf(other.disk()))
-            .equals(view().liveness().get(other.disk()));
+                seen.tenure())
+            .equals(seen);
   }
 
   /** It rises whenever this broker has had to refute a suspicion. */

@@ -90,18 +90,18 @@ public record ClusterView(
 
   /** Whether a broker should be given work: it is up, and not stopping, degraded or draining. */
   public boolean isFit(DiskId disk) {
-    return isStaying(disk) && !isOnlyDegraded(disk);
+    BrokerLiveness seen = liveness.get(disk);
+    return seen != null && isStaying(seen) && !seen.condition().degraded();
   }
 
   /** Whether a broker would be fit, were it not degraded. */
   public boolean isOnlyDegraded(DiskId disk) {
     BrokerLiveness seen = liveness.get(disk);
-    return seen != null && seen.condition().degraded() && isStaying(disk);
+    return seen != null && seen.condition().degraded() && isStaying(seen);
   }
 
-  private boolean isStaying(DiskId disk) {
-    BrokerLiveness seen = liveness.get(disk);
-    return seen != null && seen.up() && !seen.condition().stopping() && !map.isDraining(disk);
+  private boolean isStaying(BrokerLiveness seen) {
+    return seen.up() && !seen.condition().stopping() && !map.isDraining(seen.disk());
   }
 
   /** Whether a disk is down, and lost or off the roster. */
