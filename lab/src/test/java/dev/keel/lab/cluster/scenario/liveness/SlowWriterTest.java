@@ -7,12 +7,14 @@ import dev.keel.lab.cluster.harness.Incompressible;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,7 +79,7 @@ class SlowWriterTest {
   @Test
   void aSlowLeaderMovesTheSegmentItselfIfItsSuccessorWouldNeedASlowDiskToo() {
     SimCluster seven = new SimCluster(2, 7, StorageSettings.SMALL);
-    String topic = createTopicWhoseFollowers(true, seven);
+    String topic = createTopicFollowedByItsLeaderAndAnotherVoter(seven);
     var followers = seven.describe(topic).ranges().getFirst().placement().followers();
     SimBroker leader = seven.leaderFor(topic);
     assertThat(followers).map(seven::withDisk).contains(leader);
@@ -112,15 +114,29 @@ class SlowWriterTest {
   }
 
   private static String createTopicWhoseFollowers(boolean bothHoldTheVnode, SimCluster cluster) {
-    for (int i = 0; ; i++) {
+    return createTopicWhoseFollowers(bothHoldTheVnode, cluster, (topic, followers) -> true);
+  }
+
+  private static String createTopicWhoseFollowers(
+      boolean bothHoldTheVnode, SimCluster cluster, BiPredicate<String, List<DiskId>> suits) {
+    for (int i = 0; i < 1000; i++) {
       String topic = TOPIC + i;
       var followers = cluster.createTopic(topic).ranges().getFirst().placement().followers();
       ClusterMap map = cluster.await(cluster.admin().freshView()).map();
       var voters = map.ring().at(Ring.hashOf(topic)).replicaSet().disks();
-      if (voters.containsAll(followers) == bothHoldTheVnode) {
+      if (voters.containsAll(followers) == bothHoldTheVnode && suits.test(topic, followers)) {
         return topic;
       }
     }
+    throw new AssertionError("No topic has such followers.");
+  }
+
+  private static String createTopicFollowedByItsLeaderAndAnotherVoter(SimCluster cluster) {
+    return createTopicWhoseFollowers(
+        true,
+        cluster,
+        (topic, followers) ->
+            followers.stream().map(cluster::withDisk).anyMatch(cluster.leaderFor(topic)::equals));
   }
 
   private void narrowTheLinkTo(SimBroker other) {
