@@ -52,17 +52,17 @@ public final class TimestampClock {
 
   public long nowMillis() {
     long own = loop.wallMillis();
-    long agreed = monotonicMillis() + offsetMillis;
-    return everAgreed && Math.abs(own - agreed) > ClockPoll.CLOSE_MILLIS ? agreed : own;
+    return isOff(own) ? monotonicMillis() + offsetMillis : own;
   }
 
   /**
    * Runs {@code next} at once, unless this broker has yet to compare its clock with any other, or
-   * has not done so lately. Tasks run in the order in which they came.
+   * has not done so lately, or would correct it by a comparison that is due again. Tasks run in the
+   * order in which they came.
    */
   public void whenCompared(Placement placement, Runnable next) {
     long sincePollMillis = monotonicMillis() - lastPollMillis;
-    if (!polling && everPolled && sincePollMillis > STALE_MILLIS) {
+    if (!polling && everPolled && isStaleAfter(sincePollMillis)) {
       waitLimit = loop.schedule(MAX_WAIT, this::release);
     }
     if (everPolled && waitLimit == null && awaitingPoll.isEmpty()) {
@@ -73,6 +73,17 @@ public final class TimestampClock {
     if (!polling && (!everPolled || sincePollMillis >= POLL_INTERVAL_MILLIS)) {
       poll(placement);
     }
+  }
+
+  /** A correction goes stale sooner, since the clocks that it came from may have been set right. */
+  private boolean isStaleAfter(long sincePollMillis) {
+    return sincePollMillis > STALE_MILLIS
+        || (sincePollMillis >= POLL_INTERVAL_MILLIS && isOff(loop.wallMillis()));
+  }
+
+  private boolean isOff(long ownMillis) {
+    long agreed = monotonicMillis() + offsetMillis;
+    return everAgreed && Math.abs(ownMillis - agreed) > ClockPoll.CLOSE_MILLIS;
   }
 
   private void poll(Placement placement) {

@@ -156,10 +156,16 @@ class WrongClockTest {
     assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactlyInAnyOrder("a1", "b1");
   }
 
-  @Test
-  void aTimestampFromTheFutureDoesNotStopRetentionAfterARestart() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTimestampFromTheFutureDoesNotStopRetentionAfterARestart(boolean inTheActiveSegment) {
     cluster.createTopic(TOPIC);
-    stampOneRecordAYearAhead();
+    if (inTheActiveSegment) {
+      publishWhileAllClocksAreAYearAhead();
+      assertSomeTimestampIsInTheFuture();
+    } else {
+      stampOneRecordAYearAhead();
+    }
     cluster.await(
         cluster
             .admin()
@@ -235,6 +241,18 @@ class WrongClockTest {
   }
 
   @Test
+  void aCorrectionDoesNotOutliveTheWrongClocksThatItCameFrom() {
+    cluster.createTopic(TOPIC);
+    publishWhileAllClocksAreAYearAhead();
+    long before = trueMillis();
+
+    cluster.publish(TOPIC, "a2");
+
+    assertThat(cluster.read(TOPIC, Start.EARLIEST).records().getLast().timestampMillis())
+        .isBetween(before, trueMillis());
+  }
+
+  @Test
   void norDoesItKeepItsSegmentFromBeingPassedOverOrDeleted() {
     cluster.createTopic(TOPIC);
     stampOneRecordAYearAhead();
@@ -269,6 +287,12 @@ class WrongClockTest {
 
   /** It takes a majority of wrong clocks, and a record after each change to have them polled. */
   private void stampOneRecordAYearAhead() {
+    publishWhileAllClocksAreAYearAhead();
+    cluster.publish(TOPIC, "a2");
+    assertSomeTimestampIsInTheFuture();
+  }
+
+  private void publishWhileAllClocksAreAYearAhead() {
     cluster.await(
         cluster
             .admin()
@@ -279,7 +303,9 @@ class WrongClockTest {
     cluster.publish(TOPIC, "a1");
     cluster.brokers().forEach(broker -> broker.machine().clock().correct());
     cluster.runFor(Duration.ofSeconds(2));
-    cluster.publish(TOPIC, "a2");
+  }
+
+  private void assertSomeTimestampIsInTheFuture() {
     assertThat(cluster.read(TOPIC, Start.EARLIEST).records())
         .extracting(ReadRecord::timestampMillis)
         .anyMatch(stamp -> stamp > trueMillis() + A_WEEK.toMillis());
