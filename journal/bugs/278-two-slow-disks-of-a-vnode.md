@@ -27,6 +27,7 @@ With fsyncs that vary from 1.2 to 1.8 s, 20 seeds took 15 to 39 s, and records w
 Fewer fsyncs were tried too. Saving the peers' watermarks only every 12 s made most moves 16 s, and giving those saves a quarter of the disk's time gained about 1 s. Both weaken the rollback check, so neither was kept.
 
 The vnode itself stays on its slow disks, so its commits take as long as before. A segment is still rolled if it is large, or its first new follower needs over a round to catch up.
+A slow leader can still lose its place. On seed 5, alone among seeds 1 to 12 of the second test, it did so with no handover for its slowness, and the last sends were acknowledged after 39 s. The cause was not traced.
 
 **Test:** the second case of `SlowWriterTest.twoSlowDisksOfSevenAreDegradedThoughTheyFollowOneWriter`, and `aSlowLeaderMovesTheSegmentItselfIfItsSuccessorWouldNeedASlowDiskToo`.
 

@@ -29,3 +29,5 @@ Each test and checker that was changed or deleted after 9e5c7478 was compared wi
 | `ChaosDiskFaults.rollBack` | Changed with 366: it awaits a new tenure and a whole cluster. Stricter in that it no longer waits for the peers to hear of the lost writes |
 | `LoneRestoreMembersTest` | Three more stories, of which 375's is expected to fail. It no longer asserts that the disk escapes quarantine |
 | 209, 278, 291 | The same assertions, no longer expected to fail. 209's tests missed [two faults of its fix](../bugs/209-retention-size-frees-nothing-when-full.md) |
+| `SlowWriterTest`, the slow leader | As strict: the same assertions, limits and seed. The leader had followed the segment by luck, and the fixture now searches for such a topic. It finds one on seeds 1 to 12, of which 5 then misses the limit: [278](../bugs/278-two-slow-disks-of-a-vnode.md) |
+| `WrongClockTest` | Stricter. The story that failed is unchanged, and found [495](../bugs/495-correction-outlives-wrong-clocks.md), which has a new one. That fix seals the fixture's segment sooner, so the restart's story has a second case, in which it is still active |
