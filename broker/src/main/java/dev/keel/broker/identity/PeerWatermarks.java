@@ -3,11 +3,13 @@ package dev.keel.broker.identity;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The highest flush watermarks seen from other disks, for each of their last few boots. A new boot
@@ -21,24 +23,44 @@ final class PeerWatermarks {
   /** Disks that have left the roster are remembered too, since their backups may yet be started. */
   private static final int MAX_DISKS = 2048;
 
-  private final SequencedMap<DiskId, List<FlushWatermark>> byDisk = new LinkedHashMap<>();
+  /** A boot that was first heard later has a higher turn. */
+  private record Heard(FlushWatermark watermark, long turn) {}
+
+  private final SequencedMap<DiskId, List<Heard>> byDisk = new LinkedHashMap<>();
+  private long turns;
 
   /** In the order in which the boots were first heard. */
   List<FlushWatermark> of(DiskId disk) {
-    return List.copyOf(byDisk.getOrDefault(disk, List.of()));
+    return heardFrom(disk).map(Heard::watermark).toList();
+  }
+
+  /** The same, with those that were moved to {@code aside} back in their places. */
+  List<FlushWatermark> togetherWith(PeerWatermarks aside, DiskId disk) {
+    return Stream.concat(aside.heardFrom(disk), heardFrom(disk))
+        .sorted(Comparator.comparingLong(Heard::turn))
+        .map(Heard::watermark)
+        .toList();
+  }
+
+  private Stream<Heard> heardFrom(DiskId disk) {
+    return byDisk.getOrDefault(disk, List.of()).stream();
   }
 
   /** Adds a watermark, and says whether it was new or higher. */
   boolean add(FlushWatermark watermark) {
-    List<FlushWatermark> boots = byDisk.getOrDefault(watermark.disk(), new ArrayList<>());
+    return add(watermark, turns++);
+  }
+
+  private boolean add(FlushWatermark watermark, long turn) {
+    List<Heard> boots = byDisk.getOrDefault(watermark.disk(), new ArrayList<>());
     int known = 0;
-    while (known < boots.size() && !boots.get(known).boot().equals(watermark.boot())) {
+    while (known < boots.size() && !boots.get(known).watermark().boot().equals(watermark.boot())) {
       known++;
     }
     if (known == boots.size()) {
-      boots.add(watermark);
-    } else if (boots.get(known).units() < watermark.units()) {
-      boots.set(known, watermark);
+      boots.add(new Heard(watermark, turn));
+    } else if (boots.get(known).watermark().units() < watermark.units()) {
+      boots.set(known, new Heard(watermark, boots.get(known).turn()));
     } else {
       return false;
     }
@@ -52,12 +74,14 @@ final class PeerWatermarks {
     return true;
   }
 
-  void removeIf(DiskId disk, Predicate<FlushWatermark> test) {
-    Optional.ofNullable(byDisk.get(disk)).ifPresent(boots -> boots.removeIf(test));
+  void moveTo(PeerWatermarks aside, DiskId disk, Predicate<FlushWatermark> test) {
+    List<Heard> moved = heardFrom(disk).filter(heard -> test.test(heard.watermark())).toList();
+    moved.forEach(heard -> aside.add(heard.watermark(), heard.turn()));
+    Optional.ofNullable(byDisk.get(disk)).ifPresent(boots -> boots.removeAll(moved));
   }
 
   List<FlushWatermark> all() {
-    return byDisk.values().stream().flatMap(List::stream).toList();
+    return byDisk.values().stream().flatMap(List::stream).map(Heard::watermark).toList();
   }
 
   void clear() {

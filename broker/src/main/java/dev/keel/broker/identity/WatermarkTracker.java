@@ -84,11 +84,9 @@ public final class WatermarkTracker {
     data.loop().execute(() -> onData.raise(0));
   }
 
-  /** Gives the watermarks that either loop has received from a disk so far. */
+  /** Gives the watermarks that either loop has received from a disk, in the order heard. */
   public void watermarksOf(DiskId peer, Consumer<List<FlushWatermark>> done) {
-    unsettledWatermarksOf(
-        peer,
-        later -> done.accept(Stream.concat(settled.of(peer).stream(), later.stream()).toList()));
+    collect(() -> done.accept(peerWatermarks.togetherWith(settled, peer)));
   }
 
   public void unsettledWatermarksOf(DiskId peer, Consumer<List<FlushWatermark>> done) {
@@ -97,8 +95,7 @@ public final class WatermarkTracker {
 
   /** Saves no more the watermarks that a disk is behind. */
   public void forgetRollbackOf(DiskHistory history) {
-    peerWatermarks.of(history.disk()).stream().filter(history::isBehind).forEach(settled::add);
-    peerWatermarks.removeIf(history.disk(), history::isBehind);
+    peerWatermarks.moveTo(settled, history.disk(), history::isBehind);
     unsaved = true;
   }
 

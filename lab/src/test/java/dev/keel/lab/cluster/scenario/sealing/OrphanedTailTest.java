@@ -34,6 +34,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -507,6 +508,45 @@ class OrphanedTailTest {
     assertThat(status().orphanedTails()).isEmpty();
     var tail = new ReadCopy(segment.id(), 1, 2, 1 << 20, true);
     assertThat(cluster.await(peer.sendAfresh(writer, tail)).batches()).hasSize(1);
+  }
+
+  @Test
+  @Reaches(Mark.TAIL_IS_DISMISSED)
+  void norIfARestoreTakesBackABootOfThatPeerWhichCameAfterTheSeal() {
+    cluster.publish("arrivals", "a1");
+    cluster.runFor(WHILE);
+    cluster.isolate(writer);
+    var unacknowledged = peer.produce(segment, 0, 1, "a2");
+    cluster.runFor(Duration.ofMillis(100));
+    assertThat(unacknowledged).isNotDone();
+    writer.machine().kill();
+    cluster.publish("arrivals", "a3");
+    cluster.world().heal();
+    AtomicBoolean auditWaits = new AtomicBoolean(true);
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              if (auditWaits.get()
+                  && Frame.CODEC.decode(sent.frame()) instanceof Frame.Call call
+                  && call.request() instanceof MeasureCopies) {
+                sent.hold(WHILE);
+              }
+            });
+    writer.start();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    follower.machine().kill();
+    Drive.Copy backup = follower.machine().drive().copy();
+    follower.start();
+    cluster.runFor(Duration.ofSeconds(1));
+    follower.machine().drive().restore(backup);
+    follower.start();
+    cluster.runFor(WHILE);
+    auditWaits.set(false);
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(status().orphanedTails()).isEmpty();
   }
 
   @Test
