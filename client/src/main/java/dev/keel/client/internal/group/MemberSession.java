@@ -24,6 +24,7 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.GroupRequest.Leave;
 import dev.keel.protocol.wire.Request.Heartbeat;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -253,16 +254,19 @@ final class MemberSession {
     Assignment old = assignment;
     Mark.MEMBER_IGNORES_A_LATE_ASSIGNMENT.reachIf(old.token().isAfter(answer.token()));
     Assignment next = old.token().isAfter(answer.token()) ? old : answer;
+    if (hasRecreatedTopic(next)) {
+      // This member's cursors are void. A commit that is still being routed must keep the old
+      // token,
+      // so that it is refused as stale and then fails as that of an ended session.
+      expire();
+      return;
+    }
     assignment = next;
     issuer = DecodedCursor.Issuer.of(memberRef, next.token().generation());
     revoking = next.isRevoking();
     for (int i = 0; i < next.topics().size(); i++) {
       Assignment.TopicAssignment was = old.topics().get(i);
       Assignment.TopicAssignment now = next.topics().get(i);
-      if (!now.topic().equals(was.topic())) {
-        expire(); // The topic was recreated, so this member's cursors are void.
-        return;
-      }
       if (!now.ownedKeys().equals(was.ownedKeys())) {
         read(now, now.ownedKeys().heldSince(old.token().generation()));
       }
@@ -273,6 +277,11 @@ final class MemberSession {
       dispatcher.interrupt();
     }
     commits.releaseIfDue();
+  }
+
+  private boolean hasRecreatedTopic(Assignment next) {
+    return IntStream.range(0, next.topics().size())
+        .anyMatch(i -> !next.topics().get(i).topic().equals(assignment.topics().get(i).topic()));
   }
 
   /**
