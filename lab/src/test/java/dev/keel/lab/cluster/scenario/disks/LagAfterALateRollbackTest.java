@@ -50,9 +50,11 @@ class LagAfterALateRollbackTest {
   private void takeBackCommittedRecords() {
     SimBroker restored = withoutWitnesses(replicasFor(topic)).getFirst();
     List<SimBroker> bystanders = withoutWitnesses(cluster.othersThan(restored));
+    // They go first, since a segment that was placed on both could not be sealed without them.
+    bystanders.forEach(broker -> broker.machine().kill());
+    cluster.runFor(WHILE);
     cluster.createTopic(topic);
     cluster.publish(topic, "a1");
-    bystanders.forEach(broker -> broker.machine().kill());
     cluster.runFor(Duration.ofSeconds(2));
     Drive.Copy backup = restored.machine().drive().copy();
     witnesses.forEach(SimBroker::restart);
