@@ -9,6 +9,8 @@ Each test and checker that was changed or deleted after 9e5c7478 was compared wi
 | 304, 312, 326 | Their forks cannot arise, and `WitnessReturnsForARecoveryTest` fails if a second history takes a record |
 | 320, 328, 330, 336 | The same assertions. 330 declares its restore. 328's copy is now flagged unaudited by hand, and a scenario shows that brokers flag it |
 | Three deleted tests of a recovery after a rollback | Looser: nothing recovered a vnode beside a given-up disk. They are back, and found [460](../bugs/460-recovery-releases-a-given-up-disk.md) |
+| `TwoHistoriesAndNoSurvivorTest` | Stricter: one more story, in which the disk returns after the recovery. The others are unchanged, and one found [461](../bugs/461-recovery-forgets-the-end-of-a-segment.md) |
+| `LagAfterALateRollbackTest` | The same assertions and seed. After a failed run, its fixture stops the two bystanders before it creates the topic. The segment had been placed on both, so it rightly could not be sealed. It passes on seeds 1 to 6 |
 | `SealOnFullDisksTest` | **Looser, and stays so.** After a power cut, [138](../bugs/138-seal-uses-up-the-reserve.md)'s seal and the range's reads wait for room. The rule demands it, and the guarantees list it. Each story has its power cut again |
 | 327's second case | Looser: it is Keel's own and open. Its expected failure is back |
 | 78, 317, 222, 223 | Limits that Kafka shares, or producers that follow the metadata and lose nothing |

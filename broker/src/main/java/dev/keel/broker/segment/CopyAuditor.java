@@ -249,7 +249,9 @@ public final class CopyAuditor {
         unclaimed.add(copy.topic());
         SegmentDescriptor stored = SegmentDescriptor.decode(store.descriptor(copy));
         if (stored != null && (toDescribe.remove(copy) || context.predatesRecovery(stored))) {
-          unheardOf.add(new Described(stored.topic(), stored.layoutVersion(), stored.segment()));
+          unheardOf.add(
+              new Described(
+                  stored.topic(), stored.layoutVersion(), stored.segment(), store.end(copy)));
         } else if (stored != null) {
           undescribed.add(copy);
         }

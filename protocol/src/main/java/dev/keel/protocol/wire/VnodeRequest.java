@@ -187,8 +187,8 @@ public sealed interface VnodeRequest<R> extends Request<R>
       List<Described> unheardOf,
       List<SegmentId> empty)
       implements ById<FindNeededCopies.Needed>, BetweenBrokers {
-    /** Part of a copy's descriptor. */
-    public record Described(TopicName topic, long layoutVersion, Segment segment) {}
+    /** Part of a copy's descriptor, and where the copy ends. */
+    public record Described(TopicName topic, long layoutVersion, Segment segment, long end) {}
 
     /**
      * The answer.

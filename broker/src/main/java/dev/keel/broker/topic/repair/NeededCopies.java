@@ -90,12 +90,28 @@ public final class NeededCopies {
         done.delegateFailure(all -> checkCopies(done)));
   }
 
-  /** All of a copy is an orphaned tail, if the vnode has never had its segment or its topic. */
+  /**
+   * All of a copy is an orphaned tail, if the vnode has never had its segment or its topic. So is
+   * what a given-up disk has beyond a seal from before a recovery, which asks no such disk.
+   */
   private Optional<PossibleTail> tailOf(Described copy) {
     Segment segment = copy.segment();
     SegmentId id = segment.id();
     Topic topic = topics.find(id.topic());
-    if (topics.tails().isHeldBy(holder, id) || topics.replicaTasks().hasPendingTask(holder, id)) {
+    if (topics.tails().isHeldBy(holder, id)) {
+      return Optional.empty();
+    }
+    boolean hasTask = topics.replicaTasks().hasPendingTask(holder, id);
+    boolean isBeingFreed = hasTask && !topics.replicaTasks().isCompleting(holder, id);
+    SealedSegment sealed = topics.sealed(id);
+    if (sealed != null
+        && !isBeingFreed
+        && copy.end() > sealed.end()
+        && id.number() < topics.counterFloor()
+        && context.view().get().isGivenUp(holder)) {
+      return Optional.of(new PossibleTail(id, holder, sealed.end(), List.of()));
+    }
+    if (hasTask) {
       return Optional.empty();
     }
     if (topic == null) {

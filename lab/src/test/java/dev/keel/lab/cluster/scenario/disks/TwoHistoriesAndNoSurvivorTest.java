@@ -76,6 +76,26 @@ class TwoHistoriesAndNoSurvivorTest {
   }
 
   @Test
+  void theEndOfASegmentIsListedIfItsHolderReturnsOnlyAfterTheRecovery() {
+    createTopic();
+    cluster.publish(TOPIC, "a2");
+    rollback.lose(() -> cluster.publish(TOPIC, "a-taken-back"));
+    cluster.publish(TOPIC, "a3");
+    recoverWithNoSurvivor();
+
+    rollback.witness.start();
+
+    var tail = rollback.awaitTail();
+    assertThat(rollback.recordsOf(tail)).containsExactly("a-taken-back");
+    cluster.await(cluster.admin().discardOrphans(tail));
+    cluster.awaitStatus(
+        status ->
+            status.orphanedTails().isEmpty()
+                && status.view().map().serving().stream()
+                    .anyMatch(broker -> broker.id().equals(rollback.witness.id())));
+  }
+
+  @Test
   void aTopicThatWasTakenBackStaysAnOrphanedTail() {
     rollback.loseAndCatch(
         () -> {
