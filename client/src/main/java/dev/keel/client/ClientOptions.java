@@ -68,7 +68,8 @@ public record ClientOptions(
    * and names the host that was dialled. Pass the text of {@code ca.pem}, not its path.
    *
    * <p>Off, like the brokers' TLS: turn it on when they have it. It keeps traffic private, and took
-   * about a quarter more of the clients' CPU on the slice (journal/tls.md, docs/performance.md).
+   * about a quarter more of the clients' CPU on the slice (journal/tls.md,
+   * journal/benchmarks-up-to-9e5c7478.md).
    */
   public ClientOptions withTlsCaPem(String pem) {
     return new ClientOptions(

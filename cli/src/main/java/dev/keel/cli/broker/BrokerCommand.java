@@ -114,7 +114,8 @@ public final class BrokerCommand implements Runnable {
   @Nullable Address http;
 
   // Serves the Python and Node.js clients, which produced 39,000 to 44,000 and 128,000 to 143,000
-  // records a second (docs/performance.md). Off, since it opens a port that Java and HTTP clients
+  // records a second (journal/benchmarks-up-to-9e5c7478.md). Off, since it opens a port that Java
+  // and HTTP clients
   // do not need. Turn it on for those two, or any gRPC stub (journal/grpc-api.md).
   @Option(names = "--grpc", paramLabel = "ADDR", description = "HOST:PORT for gRPC. Default: none.")
   @Nullable Address grpc;

@@ -16,7 +16,8 @@ import picocli.CommandLine.Option;
 /** The flags of a broker's optional listener for Kafka's producers. */
 final class KafkaFlags {
   // Lets Kafka's producers write unchanged, one of them 20,000 to 22,000 records a second with its
-  // defaults (docs/performance.md). Off, since it opens a port that Keel's clients do not need.
+  // defaults (journal/benchmarks-up-to-9e5c7478.md). Off, since it opens a port that Keel's clients
+  // do not need.
   // Turn it on for feeds that speak Kafka (journal/kafka-listener.md).
   @Option(
       names = "--kafka",
@@ -40,7 +41,8 @@ final class KafkaFlags {
   List<Address> seeds = new ArrayList<>();
 
   // With 16 partitions one producer carried 85,000 to 95,000 records a second, against 20,000 to
-  // 22,000 (docs/performance.md). Off, since such a topic refuses records without a key. Turn it on
+  // 22,000 (journal/benchmarks-up-to-9e5c7478.md). Off, since such a topic refuses records without
+  // a key. Turn it on
   // for a fast producer whose batch.size cannot be raised (journal/kafka-listener.md).
   @Option(
       names = "--kafka-partitions",

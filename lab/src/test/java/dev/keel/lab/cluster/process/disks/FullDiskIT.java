@@ -20,7 +20,7 @@ import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** An operator follows docs/operations.md when every broker's disk is full. */
+/** An operator follows docs/runbooks.md when every broker's disk is full. */
 class FullDiskIT {
   private static final String OWN_MOUNTS = "unshare --user --map-root-user --mount";
 

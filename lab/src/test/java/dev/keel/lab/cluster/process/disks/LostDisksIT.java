@@ -12,7 +12,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** An operator follows the procedures of docs/operations.md for disks that are gone. */
+/** An operator follows the procedures of docs/runbooks.md for disks that are gone. */
 class LostDisksIT {
   private static final List<Integer> ALL = List.of(0, 1, 2);
 

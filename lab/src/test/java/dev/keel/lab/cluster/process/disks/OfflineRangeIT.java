@@ -14,7 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** An operator follows docs/operations.md when two of a range's three replicas are gone. */
+/** An operator follows docs/runbooks.md when two of a range's three replicas are gone. */
 class OfflineRangeIT {
   @AutoClose
   private final DevClusterFixture cluster =

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** An operator gets a group, whose members never skip, past gaps: docs/operations.md. */
+/** An operator gets a group, whose members never skip, past gaps: docs/runbooks.md. */
 class GroupSkipTest {
   private static final Duration WAIT = Duration.ofSeconds(5);
 
