@@ -358,6 +358,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [440](bugs/440-misread-settings-and-lines.md) | A comment became part of a broker's directory, and a byte order mark part of a key | fixed |
 | [460](bugs/460-recovery-releases-a-given-up-disk.md) | After a vnode's recovery, a given-up disk dropped its orphaned tails unasked | fixed |
 | [461](bugs/461-recovery-forgets-the-end-of-a-segment.md) | After a vnode's recovery, a given-up disk dropped the end of a segment unasked | fixed |
+| [470](bugs/470-stale-proof-beside-an-empty-segment.md) | After a start with a stale proof, an empty segment stayed under-replicated | fixed |
 | [471](bugs/471-rollback-after-the-seal.md) | A witness's rollback after a seal listed a false orphaned tail | fixed |
 | [472](bugs/472-ended-session-takes-a-new-token.md) | A Java consumer's commit failed with `NOT_OWNER` when its topic was made again | fixed |
 | [495](bugs/495-correction-outlives-wrong-clocks.md) | A writer stamped a record by clocks that had since been set right | fixed |

@@ -25,6 +25,7 @@ import dev.keel.broker.topic.repair.ReplicaTaskRunner;
 import dev.keel.broker.topic.repair.ReplicationStatus;
 import dev.keel.broker.topic.repair.SealedCopyAdmission;
 import dev.keel.broker.topic.repair.SegmentRereplicator;
+import dev.keel.broker.topic.repair.SupersededTenureNotifier;
 import dev.keel.broker.topic.repair.SurplusCopyRemover;
 import dev.keel.broker.topic.repair.WriterBalancer;
 import dev.keel.broker.topic.repair.WriterFailover;
@@ -123,6 +124,7 @@ public final class TopicLeader {
   private final DamagedCopyRepair damageRepair;
   private final FollowerReplacement followerReplacement;
   private final FollowerAdmission followerAdmission;
+  private final SupersededTenureNotifier supersededTenures;
   private final SealedCopyAdmission sealedCopyAdmission;
   private final OrphanAudit orphans;
   private final Timer rounds;
@@ -176,6 +178,7 @@ public final class TopicLeader {
               rereplicator.noteSealed(segment);
             });
     this.followerAdmission = new FollowerAdmission(context, opener);
+    this.supersededTenures = new SupersededTenureNotifier(context);
     this.sealedCopyAdmission = new SealedCopyAdmission(context, census, taskRunner);
     this.orphans = new OrphanAudit(context);
     this.rounds = context.loop().every(ROUND, this::runRound);
@@ -552,6 +555,7 @@ public final class TopicLeader {
       ClusterFitness clusterFitness = new ClusterFitness(context);
       writerBalancer.runRound(clusterFitness);
       followerAdmission.runRound(clusterFitness);
+      supersededTenures.runRound();
       census.whenCurrent(Callback.of(current -> runRepairRound(), resigned -> {}));
       idleBalancer.runRound(clusterFitness);
     }
