@@ -12,3 +12,5 @@ The first attempt passed over a copy with any pending task, and changed nothing:
 **Test:** `TwoHistoriesAndNoSurvivorTest`, with a disk that returns before the recovery, and one that returns after it.
 
 **Cost:** the seal's witnesses are forgotten, so such a tail is listed even if nobody acknowledged it. A discarded one may be listed again if the disk starts again while other tails still hold it.
+
+**Not tested:** a holder that is only down, and not given up, during a recovery with no survivor may have its longer copy left unlisted in the same way.

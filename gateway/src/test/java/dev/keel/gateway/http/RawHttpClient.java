@@ -10,11 +10,13 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.BindException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** An HTTP client on a bare socket, which can send what no HTTP library would. */
 public final class RawHttpClient implements AutoCloseable {
@@ -37,9 +39,13 @@ public final class RawHttpClient implements AutoCloseable {
     input = new BufferedInputStream(socket.getInputStream());
   }
 
+  /** It is below the ephemeral ports, which another test's connection may take at any moment. */
   public static Address freeAddress() {
-    try (ServerSocket probe = new ServerSocket(0)) {
+    try (ServerSocket probe =
+        new ServerSocket(ThreadLocalRandom.current().nextInt(10_000, 23_000))) {
       return new Address("127.0.0.1", probe.getLocalPort());
+    } catch (BindException inUse) {
+      return freeAddress();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
