@@ -77,6 +77,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Repairing damaged copies](repairing-damaged-copies.md): a new version of the copy is written before the damaged one is deleted.
 - [Full disks](full-disks.md): headroom, a reserve file, and writes that wait.
 - [Flush watermark](flush-watermark.md): a separate file shows that the journal has lost its tail.
+- [Cutting the broker into modules](cutting-the-broker.md): the layout that a rehearsal found, which is not carried out yet.
 - [The continuity proof](continuity-proof.md): a start keeps its standing only by a proof in memory, and an operator can give an absent disk up.
 - [Rollback detection](rollback-detection.md): peers hold a disk's flush watermark, and are asked at its start.
 - [Orphaned tails](orphaned-tails.md): records beyond a sealed end are kept and reported.

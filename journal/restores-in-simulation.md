@@ -25,3 +25,12 @@ a fault of a broker relaxes other promises.
 | A drain never ended (5 of 3,000) | A given-up disk's unaudited tails counted as segments to drain | Counting them only once it is back: a vnode that had not heard of its return would release it | They have their own field in a vnode's status |
 | A full cluster deleted nothing after a power cut (1 of 3,000) | One broker had room for a second, all idle writers were rolled to it, and that used up another's reserve. Every set then waited for that one | | A full writer moves only if two brokers have room |
 | Records could not be read after a power cut of full disks (2 of 2,700) | Rolls of idle topics had used all the space for seals | Sealing only segments that have records: a reader waits for an empty one too | Readers' seals have a lower limit. 150 runs that fill every disk then passed |
+
+## Two sweeps of 10,000 seeds
+
+Neither lost a record, and neither passed.
+
+| Commit | First seed | Starts without a proof | Failed seeds |
+|---|---|---|---|
+| 4f2c9ab6 | 9100000 | 117,070 | 9101117 (bug 472), 9101949 (471), 9101960 (470), 9104335 (a trimmed copy's deletion threw; see bug 209), and 9105602, which looks like 375 |
+| b9c68213 | 9200000 | 117,062 | 9205858 and 9206302. Both have the signs of [bug 375](bugs/375-lone-restore-taken-for-the-clusters.md): `UNKNOWN_MEMBER`, and a broker that reported a restore |

@@ -100,3 +100,10 @@ In two seeds the pair and a lagging voter were all the old voters, and in the th
 A restored disk is now bad until it is admitted or its log is deleted, which is at most 3 s later than before. The referee is unchanged. [The limit](own-raft-core.md#limits) is real, though.
 
 **A lost removal** was a known limit, which the fuzzer recognized only while both bad disks were members. It now also does when the latest committed configuration names a removed voter, and has no majority that still has a log.
+
+## The second half hour
+
+At d599c296, 1 of 323,774 seeds from 256842567000000 failed, and only on progress: 256842567080175, "a write commits without a zone".
+The fuzzer took a zone away once every member looked admitted. A delayed pre-vote then named a tenure that a restore had taken back, so that member began a new one, and the group waited for the zone. Nothing was lost.
+
+It is not mended. `Trial.staysAdmitted` looks at logs, and would have to look at the messages in flight too.

@@ -360,3 +360,19 @@ What the logs say:
 - **The 19 records** were under way at the give-up. In the one that was traced, a member got a copy that was then given up, and its commit was answered ok after the wait. Kafka's producer resent the record, and the group committed that copy too. The tool now allows this for those records alone.
 - **In 4710110** Kafka's producer got almost nothing acknowledged for 8 s of the revocation. That was not traced.
 - **A give-up warns only the readers that had the lost records.** One that was behind passes the place unawares, which it cannot after a revival.
+
+## At b9c68213
+
+The six runs were side by side, beside the unit tests and a sweep of seeds, at a load of about 120 on 32 cores, with brokers on the JVM's first compiler only. So no wait here is a measurement, and no `--target` was given.
+
+| Tool and options | Seed | Faults | Records | No proof | Breaches |
+|---|---|---|---|---|---|
+| `outside --brokers 3` | 4720001 | 21, of snapshots, power and disks | 56,662 | 13 | None |
+| `outside --brokers 5` | 4720002 | 30 | 76,048 | 13 | None |
+| `outside --brokers 13 --zones` | 4720003 | 29 | 87,722 | 2 | None |
+| `clients` | 4720004 | give_up_records, restart_beside_dead, snapshot, give_up | 425,126 stored | 8 | None |
+| `clients --secure` | 4720005 | revoke, power_cut, pause, cut, new_token | 313,638 | 1 | None |
+| `clients --brokers 5` | 4720006 | restore, declared_restore, lost_vnode | 237,994 stored | 10 | **Failed.** The HTTP producer stopped getting answers after the declared restore, and 34,238 of its records had none. No other breach |
+
+**The cause of that failure is not known**, since the tool keeps no history. The producer gives each request of up to 1,000 records 1 s, which a starved broker may never meet, but a stall of Keel's is not excluded.
+The seed was run once more, with less load and a log of each HTTP answer, to find the cause. It did not fail then, which does not clear it.
